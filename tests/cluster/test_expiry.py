@@ -60,14 +60,10 @@ def test_stat_shows_the_expiry_time_and_invalid_lifetimes_fail(reckon, python_cl
     assert list(python_client.list("default")) == ["key"]
 
 
-def test_expiry_needs_a_finalized_upgrade(reckon, start_cluster):
+def test_stopped_cluster_of_release_0_2_has_expiry_before_it_is_finalized(reckon, start_cluster):
     cluster = start_cluster("0.2.0.tar.xz", cluster_type=RestoredCluster, monitor_count=1,
                             node_count=1)
     with reckon.Client(cluster.config_path) as client:
         for size in (1, 2 * MIB):
-            with pytest.raises(reckon.InvalidArgumentError, match="reckon cluster finalize"):
-                client.put("default", "expiring", bytes(size), expires_in=3600)
-        cluster.run_cli("cluster", "finalize")
-        # The client's map still has the earlier level.
-        client.put("default", "expiring", b"", expires_in=3600, if_absent=True)
-        assert client.stat("default", "expiring").expiry_time is not None
+            client.put("default", f"expiring/{size}", bytes(size), expires_in=1)
+        wait_until(lambda: not list(client.list("default", prefix="expiring/")), "the expiry")

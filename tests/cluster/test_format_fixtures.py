@@ -13,24 +13,30 @@ from harness.local_cluster import LocalCluster, reserve_ports
 from harness.processes import ExitCode, wait_until
 from write_format_fixture import MIB, make_content
 
-VERSIONS = ["0.1.0", "0.2.0", "0.3.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
 ARCHIVE_NAMES = [f"{version}.tar.xz" for version in VERSIONS]
 DEGRADED_ARCHIVE_NAMES = [f"{version}-degraded.tar.xz" for version in VERSIONS]
 
 
-class RestoredCluster(LocalCluster):
+class UnstartedCluster(LocalCluster):
     def create(self, archive_name):
         with tarfile.open(Path(__file__).with_name("fixtures") / archive_name) as archive:
             archive.extractall(self.directory)
         layout = tomllib.loads((self.directory / "cluster.toml").read_text())
         self.enter_context(reserve_ports([layout["base_port"]]))
         self.callback(self.kill_daemons, self.daemons)
+
+
+class RestoredCluster(UnstartedCluster):
+    def create(self, archive_name):
+        super().create(archive_name)
         self.run_launcher("start")
 
 
 def check_monitor_state(cluster, expected):
     for pool in expected["map"]["pools"]:
         pool.update({"protected": False, "quota_bytes": None, "state": "active"} | pool)
+    expected["map"]["settings"].setdefault("min_client_level", 0)
     assert cluster.query_json("map", "show", expected["map"]["epoch"]) == expected["map"]
     assert cluster.query_json("node", "show", 0)["store_id"] == (
         expected["map"]["nodes"][0]["store_id"]
@@ -70,12 +76,20 @@ def check_bucket_settings(gateway, s3, expected):
     assert etag.strip('"') == expected["objects"]["videos/private"]["stat"]["tag"]
 
 
+def check_lifecycle_rules(s3, bucket, expected):
+    # The fixtures before release 0.4 have none.
+    if "lifecycle_rules" in expected:
+        rules = s3.get_bucket_lifecycle_configuration(Bucket=bucket)["Rules"]
+        assert rules == expected["lifecycle_rules"]
+
+
 def check_bucket(cluster, expected):
     gateway = Gateway(cluster)
     s3 = gateway.create_client()
     # Release 0.1 had none of these settings.
     if "completion" in expected:
         check_bucket_settings(gateway, s3, expected)
+    check_lifecycle_rules(s3, "videos", expected)
     upload = expected["upload"]
     [part] = s3.list_parts(**upload)["Parts"]
     s3.complete_multipart_upload(
@@ -94,6 +108,8 @@ def test_directories_of_a_release_are_read_and_extended(start_cluster, archive_n
     assert not cluster.read_metric(cluster.monitors[0], "paxos_invalid_record")
     assert not cluster.read_metric(cluster.nodes[0], "corrupt")
     check_monitor_state(cluster, expected)
+    # The level of release 0.4 is reached without a command, and is not exceeded without one.
+    assert cluster.query_json("map", "show")["settings"]["feature_level"] == 4
     check_objects(cluster, expected)
 
     check_new_writes(cluster, expected)
@@ -106,6 +122,8 @@ def test_directories_of_a_release_are_read_and_extended(start_cluster, archive_n
     cluster.run_launcher("start")
     check_objects(cluster, expected)
     check_bucket(cluster, expected)
+    if pool := expected.get("transient_pool"):
+        wait_until(lambda: not cluster.query_json("list", pool)["objects"], "the expiry")
 
 
 def check_open_uploads(s3, uploads):
@@ -151,6 +169,7 @@ def test_killed_degraded_cluster_of_a_release_recovers(start_cluster, archive_na
     wait_until(lambda: b"deleted" not in cluster.run_cli("pool", "list").stdout,
                "the deletion of the bucket that release 0.1 hid")
     check_open_uploads(s3, expected["uploads"])
+    check_lifecycle_rules(s3, "default", expected)
     response = gateway.send_request("GET", "/default/healthy/0",
                                     headers={"Authorization": f"Bearer {expected['token']}"})
     # The gateway checks the expiry time last, after the syntax and the signature.

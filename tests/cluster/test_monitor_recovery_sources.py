@@ -1,17 +1,15 @@
 """What `reckon monitor recover` takes from survivors, retired nodes and quarantines."""
 
-import os
+import json
 import re
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.faults import replace_directory
 from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
+from test_format_fixtures import UnstartedCluster, check_objects
 from test_monitor_recovery import list_key_names, run_recover
-from test_store_maintenance import corrupt_content, list_segments
-from test_upgrade import ROOT, restart_daemon, start_released_cluster
 
 
 @pytest.fixture
@@ -152,51 +150,19 @@ def test_repeated_command_refuses_survivors_whose_changes_diverge(cluster):
     assert b"admin changes that the other lacks" in refusal.stderr
 
 
-def test_copy_that_release_0_2_left_undecided_is_kept_for_extraction(start_cluster, reckon):
-    cluster = start_released_cluster(start_cluster, ROOT / "build-release-0.2/reckon",
-                                     "--racks=4", node_count=4)
-    backup = copy_monitor_directory(cluster, "backup")
-    lost_node, corrupt_node, failed_node = cluster.locate_replicas("film")
-    content = os.urandom(5000)
-    cluster.run_cli("pool", "create", "single", "--replicas=1")
-    sync_key = next(key for key in map(str, range(1000)) if
-                    cluster.query_json("locate", f"single/{key}")["replicas"] == [failed_node.id])
-
-    # A paused member delays the commit until the other has acknowledged the entry and failed.
-    with reckon.Client(cluster.config_path) as client, ThreadPoolExecutor() as executor:
-        client.put("default", "film", b"earlier", timeout=60)
-        client.put("single", sync_key, b"", timeout=60)
-        cluster.control_daemons("pause", [*cluster.monitors, corrupt_node])
-        put = executor.submit(client.put, "default", "film", content, timeout=60)
-        wait_until(lambda: any(content in path.read_bytes()
-                               for path in list_segments(cluster, failed_node)), "the entry")
-        client.put("single", sync_key, b"", timeout=60)
-        cluster.kill_daemons([failed_node])
-        cluster.control_daemons("resume", [corrupt_node])
-        put.result()
-        cluster.control_daemons("resume", cluster.monitors)
-        for index in range(500):
-            client.put("default", str(index), b"later", timeout=60)
-
-    cluster.kill_daemons(cluster.daemons)
-    cluster.wipe_directories([*cluster.monitors, lost_node])
-    corrupt_content(cluster, [corrupt_node], content)
-    cluster.nodes.remove(lost_node)
-    for node in cluster.nodes:
-        restart_daemon(cluster, node, RECKON)
-    refusal = recover_from(cluster, backup, "--lost", lost_node.id,
-                           expected_exit_code=ExitCode.ERROR)
-    assert f"copy the directory of node {failed_node.id} ".encode() in refusal.stderr
-
-    copy = shutil.copytree(cluster.get_data_directory(failed_node), cluster.directory / "copy")
-    recover_from(cluster, backup, "--lost", lost_node.id, "--accept-data-loss")
-    for monitor in cluster.monitors:
-        restart_daemon(cluster, monitor, RECKON)
+def test_stopped_cluster_of_release_0_2_is_recovered_without_its_monitors(start_cluster):
+    cluster = start_cluster("0.2.0-degraded.tar.xz", cluster_type=UnstartedCluster, node_count=4)
+    expected = json.loads((cluster.directory / "expected.json").read_text())
+    backup = shutil.copytree(cluster.get_data_directory(cluster.monitors[0]),
+                             cluster.directory / "backup")
+    cluster.wipe_directories(cluster.monitors)
+    cluster.start_daemons(cluster.nodes)
+    recover_from(cluster, backup)
+    cluster.start_daemons(cluster.monitors)
     cluster.wait_until_joined(cluster.daemons)
-    cluster.run_cli("pool", "create", "extracted")
-    cluster.run_cli("node", "extract", copy, "--pool=default", "--into=extracted",
-                    expected_exit_code=None)
-    assert cluster.run_cli("get", "extracted/film", "-").stdout == content
+    assert cluster.query_json("map", "show")["settings"]["feature_level"] == 4
+    cluster.run_cli("delete", "default/pending")
+    check_objects(cluster, expected)
 
 
 def test_survivors_from_both_sides_of_a_fork_are_refused(cluster):

@@ -239,10 +239,11 @@ def test_removed_node_stays_drained_before_finalize(unfinalized_cluster):
 def test_node_that_cannot_create_a_file_leaves_the_others_unfinalized(unfinalized_cluster):
     cluster = unfinalized_cluster
     first_directory, second_directory = map(cluster.get_data_directory, cluster.nodes)
-    for name in ["finalize-probe", *(f"feature-level-{level:012}" for level in range(3, 10))]:
+    for name in ["finalize-probe", *(f"feature-level-{level:012}" for level in range(5, 10))]:
         (second_directory / name).mkdir()
     cluster.run_cli("cluster", "finalize", expected_exit_code=ExitCode.ERROR)
-    assert not list(first_directory.glob("feature-level-*"))
+    assert [path.name for path in first_directory.glob("feature-level-*")] == [
+        f"feature-level-{4:012}"]
 
 
 def test_signals_during_start_up_do_not_kill_a_daemon(tmp_path):

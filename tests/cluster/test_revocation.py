@@ -5,7 +5,6 @@ import signal
 
 from harness.gateway import Gateway, create_credentials, expect_error, get_error_code
 from harness.processes import ExitCode, start_process, wait_until
-from test_upgrade import ROOT, start_released_cluster
 
 OBJECT = {"Bucket": "default", "Key": "object"}
 
@@ -61,24 +60,3 @@ def test_gateway_does_not_confirm_for_another_process_with_its_address(cluster, 
     cluster.run_cli("access", "forget", name)
     assert cluster.query_json("access", "check")["inactive"]["gateways"] == []
     cluster.run_cli("access", "forget", name, expected_exit_code=ExitCode.NOT_FOUND)
-
-
-def test_monitor_of_release_0_3_confirms_no_revocation(start_cluster):
-    cluster = start_released_cluster(start_cluster, ROOT / "build-release-0.3/reckon",
-                                     node_count=3)
-    refusal = cluster.run_cli("access", "check", expected_exit_code=ExitCode.UNAVAILABLE)
-    assert b"runs a release before 0.4" in refusal.stderr
-
-
-def test_gateway_confirms_no_private_bucket_under_a_monitor_of_release_0_3(start_cluster):
-    cluster = start_released_cluster(start_cluster, ROOT / "build-release-0.3/reckon",
-                                     node_count=3)
-    gateway = Gateway(cluster)
-    s3 = gateway.create_client()
-    s3.put_object(**OBJECT, Body=b"value")
-    gateway.publish_bucket(cluster, "default")
-    assert gateway.send_request("GET", "/default/object").status == 200
-    s3.delete_bucket_lifecycle(Bucket="default")
-    with expect_error("ServiceUnavailable"):
-        s3.put_bucket_acl(Bucket="default", ACL="private")
-    assert gateway.send_request("GET", "/default/object").status == 403

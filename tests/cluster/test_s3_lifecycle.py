@@ -116,13 +116,9 @@ def test_unsupported_and_malformed_rules_change_nothing(gateway, s3):
     assert get_rules(s3) == [LIVE_RULE]
 
 
-def test_rules_need_a_finalized_upgrade(start_cluster):
+def test_stopped_cluster_of_release_0_2_takes_rules_before_it_is_finalized(start_cluster):
     cluster = start_cluster("0.2.0.tar.xz", cluster_type=RestoredCluster, monitor_count=1,
                             node_count=1)
     s3 = Gateway(cluster).create_client()
-    with expect_error("InvalidArgument"):
-        put_rules(s3, LIVE_RULE)
-    s3.delete_bucket_lifecycle(Bucket="default")
-    cluster.run_cli("cluster", "finalize")
     put_rules(s3, LIVE_RULE)
     assert get_rules(s3) == [LIVE_RULE]

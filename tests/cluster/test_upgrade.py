@@ -1,8 +1,7 @@
-"""Rolling upgrades from earlier releases, and to the build from write_next_release.py."""
+"""Rolling upgrades from the previous release, and to the build from write_next_release.py."""
 
+import json
 import os
-import re
-import tomllib
 from itertools import islice
 from pathlib import Path
 
@@ -12,8 +11,11 @@ from harness.gateway import Gateway
 from harness.load import Load
 from harness.local_cluster import LocalCluster
 from harness.processes import RECKON, ExitCode, run_command, wait_until
+from test_format_fixtures import RestoredCluster, check_objects
 
 ROOT = Path(__file__).parents[2]
+PREVIOUS_DIRECTORY = ROOT / "build-release-0.4"
+PREVIOUS_RECKON = PREVIOUS_DIRECTORY / "reckon"
 NEXT_RECKON = ROOT / "build-next-release/reckon"
 ADDED_FIELD = b"next-release"
 PYTHON_CLIENT_PROGRAM = """
@@ -90,11 +92,11 @@ def test_upgrade_downgrade_and_finalize_under_load(start_cluster):
     assert load.stop_and_check()["error_count"] == 0
 
 
-def check_clients(cluster, previous_directory, gateways, stored_objects):
+def check_clients(cluster, gateways, stored_objects):
     """Each client reads what the others have written, in this phase and in the earlier ones."""
-    run_command("env", f"PYTHONPATH={previous_directory / 'python'}", "/usr/bin/python3", "-B",
+    run_command("env", f"PYTHONPATH={PREVIOUS_DIRECTORY / 'python'}", "/usr/bin/python3", "-B",
                 "-c", PYTHON_CLIENT_PROGRAM, cluster.config_path)
-    programs = [previous_directory / "reckon", RECKON]
+    programs = [PREVIOUS_RECKON, RECKON]
     s3_clients = [gateway.create_client() for gateway in gateways]
     for s3 in s3_clients:
         s3.delete_object(Bucket="default", Key="absent")
@@ -123,65 +125,9 @@ def start_released_cluster(start_cluster, program, *arguments, **options):
     return start_cluster(*arguments, cluster_type=ReleasedCluster, **options)
 
 
-def test_background_work_beside_daemons_of_release_0_2(start_cluster):
-    cluster = start_released_cluster(start_cluster, ROOT / "build-release-0.2/reckon", node_count=3)
-
-    def upgrade_daemons(daemons):
-        for daemon in daemons:
-            restart_daemon(cluster, daemon, RECKON)
-            cluster.wait_until_healthy()
-
-    def count_events(name):
-        return sum(cluster.read_metric(node, name) for node in cluster.nodes[:2])
-
-    def list_warnings():
-        return cluster.query_json("status")["warnings"]
-
-    # A follower of this release forwards to a leader of the previous one.
-    leader_id = cluster.query_json("status")["monitors"]["leader"]
-    follower = next(monitor for monitor in cluster.monitors if monitor.id != leader_id)
-    upgrade_daemons([follower, *cluster.nodes[:2]])
-    forwarded_count = cluster.read_metric(follower, "monitor_request_forwarded")
-    config = (cluster.directory / "admin.toml").read_text()
-    address = tomllib.loads(config)["monitors"][follower.id]
-    config_path = cluster.directory / "follower.toml"
-    config_path.touch(mode=0o600)
-    config_path.write_text(re.sub("(?m)^monitors = .*", f'monitors = ["{address}"]', config))
-    cluster.run_cli("key", "list", config_path=config_path)
-    assert cluster.read_metric(follower, "monitor_request_forwarded") > forwarded_count
-    assert "cluster finalize" in list_warnings()[0]
-    load_report = cluster.query_json("top")
-    assert {"id": 2, "reason": "it needs release 0.3 or later"} in load_report["missing_nodes"]
-
-    objects = {f"key{index}": os.urandom(1 << 20) + b"x" for index in range(20)}
-    for key, content in objects.items():
-        cluster.put_object(key, content[::-1])
-        cluster.put_object(key, content)
-    wait_until(lambda: count_events("pg_collection_postponed"), "a postponed collection")
-    assert count_events("pg_chunk_collected") == 0
-
-    cluster.kill_daemons(cluster.nodes[:1])
-    cluster.wipe_directories(cluster.nodes[:1])
-    upgrade_daemons(cluster.nodes[:1])
-    assert count_events("pg_page_copied_twice") > 0
-
-    cluster.run_cli("pool", "create", "other")
-    cluster.run_cli("put", "other/key", "-", stdin=b"data")
-    assert cluster.run_cli("pool", "delete", "other", expected_exit_code=None).returncode != 0
-    cluster.run_cli("delete", "other/key")
-    cluster.run_cli("pool", "delete", "other")
-
-    upgrade_daemons(cluster.monitors + cluster.nodes[2:])
-    wait_until(lambda: count_events("pg_chunk_collected"), "the collection to resume")
-    cluster.run_cli("cluster", "finalize")
-    assert list_warnings() == []
-    for key, content in objects.items():
-        assert cluster.get_object(key) == content
-
-
 @pytest.mark.parametrize("downgrades", [False, True])
 def test_replaced_parts_beside_the_previous_release(start_cluster, downgrades):
-    previous = ROOT / "build-release-0.3/reckon"
+    previous = PREVIOUS_RECKON
     cluster = start_released_cluster(start_cluster, previous, node_count=3)
     s3_clients = [Gateway(cluster, program=program).create_client()
                   for program in (previous, RECKON)]
@@ -214,21 +160,20 @@ def test_replaced_parts_beside_the_previous_release(start_cluster, downgrades):
     if downgrades:
         restart_nodes(cluster.nodes[:2], previous)
     else:
-        # A primary of this release collects each first part, and a member of 0.3 confirms that.
+        # A primary of this release collects each first part, and a member of 0.4 confirms that.
         wait_until(lambda: count_collected_chunks() == 2 * len(keys), "the replaced parts to go")
     for index, complete_upload in enumerate(completions):
         complete_upload(s3_clients[index % 2])
     if downgrades:
-        # Release 0.3 deletes at least the part record and one commit record of each upload.
-        wait_until(lambda: count_collected_chunks() >= 2 * len(keys), "the part records to go")
+        # Release 0.4 collects the first part of each upload.
+        wait_until(lambda: count_collected_chunks() >= 2 * len(keys), "the replaced parts to go")
     for key, content in contents.items():
         assert cluster.get_object(key) == content
 
 
 @pytest.mark.parametrize("load_release", ["previous", "current"])
 def test_upgrade_from_the_previous_release(start_cluster, load_release):
-    previous_directory = ROOT / "build-release-0.3"
-    previous = previous_directory / "reckon"
+    previous = PREVIOUS_RECKON
     cluster = start_released_cluster(start_cluster, previous, "--racks=4", node_count=4)
     level = cluster.query_json("map", "show")["settings"]["feature_level"]
     load_program = previous if load_release == "previous" else RECKON
@@ -241,14 +186,14 @@ def test_upgrade_from_the_previous_release(start_cluster, load_release):
 
     def roll_and_check(daemons, program):
         roll_daemons(cluster, load, daemons, program)
-        check_clients(cluster, previous_directory, gateways, stored_objects)
+        check_clients(cluster, gateways, stored_objects)
         cluster.run_cli("scrub", "start")
         wait_until(lambda: all(node["state"] == "idle" for node in get_scrub_status()["nodes"]),
                    "the scrub")
         assert get_scrub_status()["damaged_objects"] == []
         cluster.wait_until_healthy()
 
-    check_clients(cluster, previous_directory, gateways, stored_objects)
+    check_clients(cluster, gateways, stored_objects)
     roll_and_check(cluster.monitors + cluster.nodes[:2], RECKON)
     assert "node 2 supports only" in get_finalize_error(cluster, ExitCode.ERROR)
     roll_and_check(cluster.nodes[2:], RECKON)
@@ -259,3 +204,38 @@ def test_upgrade_from_the_previous_release(start_cluster, load_release):
     check_downgrade_is_refused(cluster, load, previous, RECKON)
     roll_and_check([], RECKON)
     assert load.stop_and_check()["error_count"] == 0
+
+
+def test_unfinalized_cluster_is_refused_while_it_runs_and_opened_once_it_stops(start_cluster):
+    """Release 0.4 runs the directories of 0.3 at feature level 3."""
+    class UnfinalizedCluster(RestoredCluster):
+        def run_launcher(self, subcommand, *arguments):
+            run_command(PREVIOUS_RECKON, "cluster", subcommand, "--dir", self.directory, *arguments)
+
+    cluster = start_cluster("0.3.0-degraded.tar.xz", cluster_type=UnfinalizedCluster, node_count=4)
+    expected = json.loads((cluster.directory / "expected.json").read_text())
+    cluster.wait_until_healthy()
+    refusal = "has feature level 3, but this release needs at least 4"
+    for daemon in (cluster.monitors[0], cluster.nodes[0]):
+        restart_daemon(cluster, daemon, RECKON, expected_exit_code=None)
+        wait_until(lambda: refusal in cluster.get_log_path(daemon).read_text(),
+                   f"{daemon} to refuse the cluster")
+        restart_daemon(cluster, daemon, PREVIOUS_RECKON)
+        cluster.wait_until_healthy()
+    put = cluster.run_cli("put", "default/refused", "-", "--timeout=2s",
+                          expected_exit_code=ExitCode.UNAVAILABLE)
+    assert refusal.encode() in put.stderr
+    assert cluster.query_json("map", "show")["settings"]["feature_level"] == 3
+
+    # Node 0 would keep running beside the new monitors.
+    cluster.kill_daemons(cluster.monitors + cluster.nodes[1:])
+    run_command(RECKON, "cluster", "restart", "--dir", cluster.directory, "--monitor", 0, 1, 2,
+                expected_exit_code=None)
+    wait_until(lambda: any("node 0 runs an earlier release" in cluster.get_log_path(m).read_text()
+                           for m in cluster.monitors), "a monitor to name node 0")
+
+    cluster.kill_daemons(cluster.daemons)
+    run_command(RECKON, "cluster", "start", "--dir", cluster.directory)
+    assert cluster.query_json("map", "show")["settings"]["feature_level"] == 4
+    cluster.run_cli("delete", "default/pending")
+    check_objects(cluster, expected)

@@ -105,6 +105,7 @@ class FixtureWriter:
         s3.upload_part(**upload, PartNumber=1, Body=b"first part")
         self.expected["upload"] = upload
         self.write_settings(s3)
+        self.write_large_objects(s3, "videos")
         self.revoke_gateway_keys()
 
     def write_settings(self, s3):
@@ -125,7 +126,26 @@ class FixtureWriter:
     def revoke_gateway_keys(self):
         for key in self.cluster.query_json("key", "list"):
             if key["name"].startswith("gateway-"):
-                self.cluster.run_cli("key", "revoke", key["name"])
+                # An absent daemon does not confirm the revocation.
+                self.cluster.run_cli("key", "revoke", key["name"], expected_exit_code=None)
+
+    def write_large_objects(self, s3, bucket):
+        """Adds a stream with a lifetime, an object with a replaced part, and a lifecycle rule."""
+        self.put_object(f"{bucket}/large/expiring", 9 * MIB + 1, "--expires-in=36500d")
+        upload = {"Bucket": bucket, "Key": "large/parts"}
+        upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+        s3.upload_part(**upload, PartNumber=1, Body=make_content("replaced", 5 * MIB))
+        contents = [make_content(f"part {number}", 5 * MIB + number) for number in (1, 2, 3)]
+        parts = [{"PartNumber": number,
+                  "ETag": s3.upload_part(**upload, PartNumber=number, Body=content)["ETag"]}
+                 for number, content in enumerate(contents, 1)]
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+        self.record_object(f"{bucket}/large/parts", b"".join(contents))
+        rules = [{"ID": "live", "Filter": {"Prefix": "live/"}, "Status": "Enabled",
+                  "Expiration": {"Days": 3}}]
+        s3.put_bucket_lifecycle_configuration(Bucket=bucket,
+                                              LifecycleConfiguration={"Rules": rules})
+        self.expected["lifecycle_rules"] = rules
 
     def write_log_tails(self):
         self.write_bucket()
@@ -144,6 +164,9 @@ class FixtureWriter:
         self.write_relocation_segment()
         self.write_snapshot()
         self.write_log_tails()
+        self.cluster.run_cli("pool", "create", "transient", "--replicas=1", "--pgs=1")
+        self.cluster.run_cli("put", "transient/key", "-", "--expires-in=10s", stdin=bytes(2 * MIB))
+        self.expected["transient_pool"] = "transient"
         self.expected["map"] = self.cluster.query_json("map", "show")
         self.expected["keys"] = self.cluster.query_json("key", "list")
 
@@ -176,6 +199,7 @@ class DegradedFixtureWriter(FixtureWriter):
             upload["UploadId"] = created["UploadId"]
             s3.upload_part(**upload, PartNumber=1, Body=make_content(key, 5 * MIB))
             self.expected["uploads"][key] = upload
+        self.write_large_objects(s3, "default")
         s3.create_bucket(Bucket="deleted")
         s3.delete_bucket(Bucket="deleted")
         self.revoke_gateway_keys()
