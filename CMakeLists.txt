@@ -21,8 +21,8 @@ add_link_options(-fuse-ld=mold)
 # A unity build compiles 16 files of a target as one translation unit, so file-local names must be
 # unique within a target (journal/ci-duration.md).
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 16)
+option(CMAKE_UNITY_BUILD "Compile the files of each target in batches" ON)
 if(RECKON_SANITIZERS)
-  option(CMAKE_UNITY_BUILD "Compile the files of each target in batches" ON)
   add_compile_options(-fsanitize=${RECKON_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${RECKON_SANITIZERS})
 endif()

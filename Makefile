@@ -12,8 +12,8 @@ CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAK
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 
-.PHONY: build build-tests build-next-release build-releases package wheel demo test test-unit \
-    test-simulation test-cluster test-mutations fuzz lint format clean
+.PHONY: build build-tests build-next-release build-previous-release package wheel demo test \
+    test-unit test-simulation test-cluster test-mutations fuzz lint format clean
 
 build:
 	scripts/install-packages.sh build
@@ -29,23 +29,21 @@ build-tests:
 build-next-release:
 	scripts/install-packages.sh build
 	$(PYTHON) tests/cluster/write_next_release.py $@/source
-	cmake -S $@/source -B $@ -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=ON
+	cmake -S $@/source -B $@ -G Ninja --log-level=WARNING
 	cmake --build $@ --parallel $(JOB_COUNT) --target reckon
 
-# Earlier releases from this repository's history, for the rolling upgrade tests.
-RELEASE_COMMIT_0.2 = b7404e6
-RELEASE_COMMIT_0.3 = 828332e
-RELEASE_OPTIONS_0.3 = -DCMAKE_UNITY_BUILD=ON
-build-releases: build-release-0.2/reckon build-release-0.3/reckon
-
-build-release-%/reckon:
+# Release 0.4 from this repository's history, for the rolling upgrade tests.
+PREVIOUS_RELEASE_COMMIT = 405c2df
+build-release-0.4/reckon:
 	scripts/install-packages.sh build test
 	mkdir -p $(@D)/source
-	git archive $(RELEASE_COMMIT_$*) | tar --extract --directory $(@D)/source
+	git archive $(PREVIOUS_RELEASE_COMMIT) | tar --extract --directory $(@D)/source
 	cmake -S $(@D)/source -B $(@D) -G Ninja --log-level=WARNING -DRECKON_BUILD_TESTS=ON \
-	    $(RELEASE_OPTIONS_$*)
+	    -DCMAKE_UNITY_BUILD=ON
 	cmake --build $(@D) --parallel $(JOB_COUNT) --target reckon_python
 	cmake --build $(@D) --parallel $(JOB_COUNT) --target reckon
+
+build-previous-release: build-release-0.4/reckon
 
 package: build
 	$(BUILD) --target reckon_shared reckon_completion reckon_copyright
@@ -71,7 +69,7 @@ test-simulation: build-tests
 	    --count $$((($(SEED_COUNT) * 15 + 99) / 100)) --jobs $(JOB_COUNT)
 
 # Each test runs a whole cluster, so it gets four cores.
-test-cluster: build-tests build-next-release build-releases
+test-cluster: build-tests build-next-release build-previous-release
 	RECKON_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest tests \
 	    --numprocesses $$((($(JOB_COUNT) + 3) / 4)) $(PYTEST_OPTIONS)
 
@@ -97,9 +95,9 @@ lint: build-tests
 	git ls-files '*.py' '*.pyi' ':!tests' | xargs --no-run-if-empty $(PYTHON) -m mypy --strict
 	git ls-files '*.sh' .ci/run 'deploy/debian/p*' | xargs shellcheck
 	cmake -S . -B build-lint -G Ninja --log-level=WARNING -DRECKON_BUILD_TESTS=ON \
-	    -DCMAKE_UNITY_BUILD=ON
+	    -DCMAKE_UNITY_BUILD=OFF
 	cmake --build build-lint --target reckon_all_messages
-	$(PYTHON) scripts/run_clang_tidy.py $(BUILD_DIRECTORY) build-lint --jobs $(JOB_COUNT)
+	$(PYTHON) scripts/run_clang_tidy.py build-lint $(BUILD_DIRECTORY) --jobs $(JOB_COUNT)
 
 format:
 	git ls-files '*.cc' '*.h' | xargs clang-format-19 -i

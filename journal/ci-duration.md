@@ -22,8 +22,15 @@ that exhausts its node budget.
 ## Changes
 
 **Unity builds.** The sanitized builds and the next release compile 16 files at a time: about 100
-translation units instead of 641. Fifteen file-local names collided and were renamed. The release build still
-compiles each file alone, which finds missing includes and unused functions.
+translation units instead of 641. Fifteen file-local names collided and were renamed.
+
+**The release build** became a unity build too. The whole tree then takes about 2,200 CPU seconds, about a
+fifth of the per-file build. Compiling each file alone had one purpose, to find missing includes and unused
+functions, and the per-file pass of clang-tidy already parses each file. The guess that this pass reports
+both was half wrong. With a probe file for each, it failed on the undeclared name but passed the unused
+function, because the static analyzer turns `-Werror` off. It now selects `clang-diagnostic-*`, and fails on both.
+
+**Earlier releases.** The upgrade tests built 0.2 file by file, and 0.3. They now build only 0.4, as a unity build.
 
 **clang-tidy.** `scripts/run_clang_tidy.py` runs the matchers on the unity files, in 3,285 CPU seconds
 for the whole tree. The analyzer stays on single files: it skips a function that it has inlined, so a
@@ -38,5 +45,6 @@ of each request type.
 
 ## Not adopted
 
+- A separate `-fsyntax-only` pass costs 4.7 s for `peering.cc`, against 12 s with `-O2`, and repeats the parse of clang-tidy.
 - `-O1` for the sanitizers saves 4% to 6% of the compilation.
 - A smaller node budget or the shallow mode of the analyzer would check less.

@@ -2,6 +2,7 @@
 
 Most checks spend their time in the headers, so they run on the translation units of a unity build.
 The checks in PER_FILE_CHECK_PREFIXES depend on the bounds of the main file, and run on each file.
+That pass also reports what a unity build hides from the compiler, such as a missing include.
 """
 
 import argparse
@@ -21,6 +22,8 @@ ROOT = Path(__file__).resolve().parents[1]
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "reckon-tidy"
 PER_FILE_CHECK_PREFIXES = ("clang-analyzer-", "misc-unused-using-decls",
                            "bugprone-suspicious-include")
+# The analyzer turns -Werror off, so the warnings must be selected as checks.
+COMPILER_WARNINGS = "clang-diagnostic-*"
 
 
 @dataclass(frozen=True)
@@ -94,7 +97,7 @@ def main() -> None:
     per_file_checks = [check for check in checks if check.startswith(PER_FILE_CHECK_PREFIXES)]
     unity_checks = [check for check in checks if check not in per_file_checks]
     jobs = (list_jobs(arguments.unity_build_directory, unity_checks) +
-            list_jobs(arguments.build_directory, per_file_checks))
+            list_jobs(arguments.build_directory, [*per_file_checks, COMPILER_WARNINGS]))
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(arguments.job_count) as executor:
         passed_count = sum(executor.map(run_job, jobs))
