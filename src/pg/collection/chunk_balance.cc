@@ -1,6 +1,6 @@
 #include "pg/collection/chunk_balance.h"
 
-#include "pg/holders/copy_count.h"
+#include "pg/peering/member_selection.h"
 
 namespace reckon {
 namespace {
@@ -28,15 +28,8 @@ Task<void> visit_rows(PgHost& host, PoolId pool, KeySpace space,
 }  // namespace
 
 bool is_chunk_collector(const PgHost& host, PgId pg) {
-  Pg* const state = host.find_pg(pg);
-  if (state == nullptr) return false;
-  if (state->is_primary()) return true;
-  if (!state->is_active()) return false;
-  const PgRecord& record = state->get_membership().get_replica().get_record();
-  const std::vector<Member>& members = record.writable.members;
-  const auto first =
-      std::ranges::find_if(members, std::bind_front(has_recorded_history, std::cref(record)));
-  return first != members.end() && *first == host.get_context().self;
+  return is_selected_member(host.find_pg(pg), host.get_context().self,
+                            MemberSelection::PrimaryAndFirstComplete);
 }
 
 Task<std::vector<uint64_t>> find_unbalanced_objects(PgHost& host, PoolId pool) {

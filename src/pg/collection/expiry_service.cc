@@ -2,7 +2,8 @@
 
 #include "common/event_counter.h"
 #include "map/feature_level.h"
-#include "pg/holders/version_confirmation.h"
+#include "pg/host/confirmed_mutation.h"
+#include "pg/peering/member_selection.h"
 
 namespace reckon {
 
@@ -17,15 +18,8 @@ ExpiryService::ExpiryService(PgHost& host) : host_(host), context_(host.get_cont
 }
 
 bool ExpiryService::should_scan_pg(PgId id) const {
-  Pg* const pg = host_.find_pg(id);
-  if (pg == nullptr) return false;
-  const PgRecord& record = pg->get_membership().get_replica().get_record();
-  for (const Member& member : pg->get_membership().get_members()) {
-    if (member == context_.self) return true;
-    const Holder* const holder = record.find_holder(member.store_id);
-    if (holder != nullptr && holder->ranges.get_prefix_end() >= record.writable.start_after) break;
-  }
-  return false;
+  return is_selected_member(host_.find_pg(id), context_.self,
+                            MemberSelection::ThroughFirstComplete);
 }
 
 Task<bool> ExpiryService::delete_versions(std::vector<ExpiredVersion> versions,
@@ -61,41 +55,22 @@ Task<bool> ExpiryService::delete_versions(std::vector<ExpiredVersion> versions,
 
 Task<Result<ExpireVersionsRequest::Reply>> ExpiryService::handle_request(
     ExpireVersionsRequest request) {
-  const std::vector<ExpiredVersion>& versions = request.versions;
-  std::vector<Future<Result<PgView>>> barriers(versions.size());
-  for (size_t index = 0; index < versions.size(); ++index) {
-    host_.pass_read_barrier(versions[index].pg, versions[index].key,
-                            make_deferred_callback(context_.scheduler, barriers[index]));
-  }
-  std::vector<VersionCheck> checks;
-  for (size_t index = 0; index < versions.size(); ++index) {
-    // The default view has no member to confirm it.
-    PgView view = (co_await barriers[index]).value_or(PgView());
-    const ExpiredVersion& expired = versions[index];
-    checks.push_back({std::move(view), {{expired.key, expired.version}}, expired.lifetime});
-  }
-  const std::vector<VoteCounts> votes = co_await count_votes(context_, std::move(checks));
-
-  std::vector<Future<Result<MutationResult>>> deletions;
-  for (size_t index = 0; index < versions.size(); ++index) {
-    if (!is_expiry_confirmed(votes[index])) {
-      RECKON_COUNT_EVENT("pg_expiry_postponed");
-      continue;
-    }
-    const ExpiredVersion& expired = versions[index];
-    Mutation deletion{context_.make_request_id(), {expired.key}};
-    deletion.conditions = {{.kind = ConditionKind::HasVersion, .version = expired.version}};
+  std::vector<PendingMutation> deletions;
+  for (const ExpiredVersion& expired : request.versions) {
+    Mutation deletion{.object = {expired.key}};
     if (context_.map->get_feature_level() >= kRelease05FeatureLevel) {
       deletion.object.info.expired_version = expired.version;
     }
     deletion.lifecycle_version = request.lifecycle_version;
-    host_.mutate_object(expired.pg, std::move(deletion),
-                        make_deferred_callback(context_.scheduler, deletions.emplace_back()));
+    deletions.push_back(
+        {{expired.pg, {{expired.key, expired.version}}, expired.lifetime}, std::move(deletion)});
   }
+  const std::vector<ConfirmedOutcome> outcomes =
+      co_await apply_confirmed_mutations(host_, std::move(deletions));
   ExpireVersionsRequest::Reply reply;
-  for (const auto& deletion : deletions) {
-    const Result<MutationResult> result = co_await deletion;
-    if (!result || result->outcome != MutationOutcome::Applied) continue;
+  for (const ConfirmedOutcome outcome : outcomes) {
+    if (outcome == ConfirmedOutcome::Unconfirmed) RECKON_COUNT_EVENT("pg_expiry_postponed");
+    if (outcome != ConfirmedOutcome::Applied) continue;
     RECKON_COUNT_EVENT("pg_version_expired");
     ++reply.deleted_count;
   }
