@@ -5,6 +5,7 @@
 
 #include "reckon/error.h"
 #include "runtime/callback.h"
+#include "store/log/index_space.h"
 
 namespace reckon {
 
@@ -28,22 +29,12 @@ class IndexCursor {
 
 enum class CursorMode : uint8_t { NonBlocking, Blocking };
 
-struct IndexSize {
-  uint64_t disk_bytes = 0;
-  // The part of `disk_bytes` that replaces or erases rows until Index::begin_merge() removes those.
-  uint64_t unmerged_bytes = 0;
-  // What checkpoints will add to `disk_bytes` for the changes so far.
-  uint64_t buffered_bytes = 0;
-};
-
 // An ordered map from byte strings to non-empty byte strings. Changes stay in memory until a
 // checkpoint, and a reopened index has the contents of a checkpoint. Not thread-safe.
-class Index {
+class Index : public IndexSpace {
  public:
   // Blocks, and may run on any thread. It may be called again after NoSpace.
   using BlockingWork = absl::AnyInvocable<Result<void>()>;
-
-  virtual ~Index() = default;
 
   // Returns an empty value if `key` is absent. The value is valid until the next call. Requires
   // supports_lookup(key).
@@ -86,8 +77,6 @@ class Index {
   // Returns a function that frees the space of replaced and erased rows. While it runs, it needs
   // room for a second copy of the other rows. Requires that IndexSize::unmerged_bytes is not 0.
   virtual BlockingWork begin_merge() = 0;
-  virtual IndexSize get_size() const = 0;
-  uint64_t get_disk_bytes() const { return get_size().disk_bytes; }
 };
 
 }  // namespace reckon

@@ -59,7 +59,7 @@ Result<void> remove_segment_files(FileSystem& file_system,
 
 }  // namespace
 
-SegmentTable::SegmentTable(Scheduler& scheduler, FileSystem& file_system, const Index& index,
+SegmentTable::SegmentTable(Scheduler& scheduler, FileSystem& file_system, const IndexSpace& index,
                            const StoreOptions& options)
     : scheduler_(scheduler),
       file_system_(file_system),

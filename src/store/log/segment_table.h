@@ -7,10 +7,10 @@
 
 #include "runtime/background.h"
 #include "runtime/file_system.h"
+#include "runtime/on_demand_task.h"
 #include "runtime/space_wait.h"
-#include "store/index/index.h"
+#include "store/log/index_space.h"
 #include "store/log/log_record.h"
-#include "store/maintenance/on_demand_task.h"
 #include "store/store.h"
 #include "store/store_options.h"
 
@@ -33,7 +33,7 @@ class SegmentTable {
  public:
   using Segments = absl::btree_map<SegmentNumber, Segment>;
 
-  SegmentTable(Scheduler& scheduler, FileSystem& file_system, const Index& index,
+  SegmentTable(Scheduler& scheduler, FileSystem& file_system, const IndexSpace& index,
                const StoreOptions& options);
 
   // These four block, and are for start-up. After the first, reads return only durable data.
@@ -104,7 +104,7 @@ class SegmentTable {
 
   Scheduler& scheduler_;
   FileSystem& file_system_;
-  const Index& index_;
+  const IndexSpace& index_;
   const StoreOptions& options_;
   Segments segments_;
   uint64_t relocation_segment_count_ = 0;

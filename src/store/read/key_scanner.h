@@ -1,7 +1,7 @@
 #pragma once
 
+#include "runtime/on_demand_task.h"
 #include "store/index/object_index.h"
-#include "store/maintenance/on_demand_task.h"
 
 namespace reckon {
 
