@@ -23,6 +23,7 @@ class Deployment:
     pgs: int
     workload: str
     objects: int
+    uncached: bool
 
     @staticmethod
     def load(directory: Path) -> "Deployment":

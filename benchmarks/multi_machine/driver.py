@@ -43,6 +43,8 @@ def add_start_options(parser: argparse.ArgumentParser) -> None:
     add("--pgs", type=int, default=4096)
     add("--workload", default="video")
     add("--objects", type=int, default=1_000_000)
+    add("--uncached", action="store_true",
+        help="turn the nodes' object caches off, and evict their files from the page cache in runs")
 
 
 def add_run_options(parser: argparse.ArgumentParser) -> None:

@@ -14,6 +14,7 @@ from pathlib import Path
 from benchmarks.multi_machine.deployment import Deployment
 
 HEALTH_POLL_INTERVAL_S = 0.2
+UNCACHED_ARGUMENTS = ["--set=store.object_cache_size=0B", "--set=store.large_object_cache_size=0B"]
 
 
 class Machine:
@@ -27,7 +28,8 @@ class Machine:
             self.add_daemon("monitor", deployment.monitor_hosts.index(host))
         for index, node_id in enumerate(deployment.list_local_node_ids()):
             self.add_daemon("node", node_id, f"--advertise={host}:{deployment.node_port + index}",
-                            f"--host={host}", f"--rack=rack{deployment.get_rack_index(node_id)}")
+                            f"--host={host}", f"--rack=rack{deployment.get_rack_index(node_id)}",
+                            *(UNCACHED_ARGUMENTS if deployment.uncached else []))
         # Load generators inherit this lock, so it also excludes those of a killed driver.
         self.lock_descriptor = os.open(directory, os.O_RDONLY)
         try:

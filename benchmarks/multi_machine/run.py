@@ -17,7 +17,8 @@ from benchmarks.multi_machine.faults import FLAPPING_RACK_INDEX, CutOff, flap_no
 from benchmarks.multi_machine.load import Load, list_old_client_hosts
 from benchmarks.multi_machine.machine import Machine
 from benchmarks.multi_machine.machine_sampler import Sample, sample_machine
-from benchmarks.multi_machine.verdict import Verdict, merge_results
+from benchmarks.multi_machine.node_files import evict_page_cache, sample_nodes
+from benchmarks.multi_machine.verdict import Verdict, get_window_start, merge_results
 
 # Every machine must learn the start time, and start its load generators, within this delay.
 START_DELAY_S = 2
@@ -53,18 +54,23 @@ class Run:
     def inject_faults_and_sample(self, start_time: float, load: Load,
                                  cut_off: CutOff | None) -> list[Sample]:
         options, machine, deployment = self.options, self.machine, self.deployment
-        with ThreadPoolExecutor(deployment.nodes_per_host + 1) as executor:
+        with ThreadPoolExecutor(deployment.nodes_per_host + 3) as executor:
             faults = [executor.submit(flap_node, machine, f"node-{node_id}", options, start_time)
                       for node_id in deployment.list_local_node_ids()
                       if options.flap and deployment.get_rack_index(node_id) == FLAPPING_RACK_INDEX]
             if cut_off:
                 faults.append(
                     executor.submit(cut_off.drop_packets, start_time + options.cut_off_at))
+            if deployment.uncached:
+                faults.append(executor.submit(evict_page_cache, machine.directory,
+                                              start_time + options.duration))
+            node_samples = executor.submit(sample_nodes, machine.directory, start_time,
+                                           options.duration)
             samples = sample_machine(start_time, options.duration, self.directory,
                                      lambda: machine.list_daemon_pids() + load.list_pids())
             for fault in faults:
                 fault.result()
-        return samples
+        return [sample | node_sample for sample, node_sample in zip(samples, node_samples.result())]
 
     def collect_load_result(self, load: Load, start_time: float) -> str | None:
         """Returns this machine's merged result file, in base64."""
@@ -128,6 +134,11 @@ class Run:
                                    f"--window-start={self.options.window_start}s")
             report["programs"] = {label: merge_results(program, program_paths)
                                   for label, program_paths in paths.items()}
+            window = (f"--window-start={get_window_start(self.options)}s",
+                      f"--window-end={self.options.duration}s")
+            report["client_machines"] = {
+                path.stem: merge_results(program, [path], *window)["window"]
+                for path in sum(paths.values(), [])}
         return report | {
             "problems": problems,
             "machines": {host: value["samples"] for host, value in measurements.items()},

@@ -12,6 +12,7 @@ from typing import Any
 from benchmarks.multi_machine.deployment import Deployment
 from benchmarks.multi_machine.faults import FLAPPING_RACK_INDEX
 from benchmarks.multi_machine.machine_sampler import Sample
+from benchmarks.multi_machine.time_shares import format_time_shares
 
 INTERVAL_S = 5
 MAX_LISTED_COUNT = 5
@@ -24,6 +25,11 @@ def merge_results(program: str, paths: Sequence[Path], *arguments: str) -> Any:
     if not result.stdout:
         raise SystemExit(f"reckon bench merge failed: {result.stderr}")
     return json.loads(result.stdout)
+
+
+def get_window_start(options: argparse.Namespace) -> int:
+    """Returns the first second that the verdict covers."""
+    return int(options.window_start) if options.window_start < options.duration else 0
 
 
 def format_costs(label: str, report: Any) -> str:
@@ -101,10 +107,10 @@ class Verdict:
 
     def format_report(self, report: Any) -> str:
         options, deployment = self.options, self.deployment
-        window_start_s = options.window_start if options.window_start < options.duration else 0
+        window_start_s = get_window_start(options)
         lines = [f"run {options.name}: {options.clients} clients, lifetime "
                  f"{options.client_lifetime}, flap {options.flap or 'none'}, "
-                 f"{deployment.node_count} nodes",
+                 f"{deployment.node_count} nodes{', uncached' if deployment.uncached else ''}",
                  *self.format_intervals(), self.format_slo(window_start_s),
                  f"from second 0: {report['error_count']} failed of {report['operation_count']} "
                  f"{report['errors']}, {report['wrong_count']} wrong, "
@@ -118,9 +124,12 @@ class Verdict:
         lines += [format_costs(label, part) for label, part in report["programs"].items()]
         lines.append(self.format_down_events(report["down_events"]))
         lines.append("mean/max    CPU % reckon %  steal %      packets/s    retrans/s  sync ms")
-        for role in ("client", "storage", "monitor"):
-            lines.append(format_machines(role, [report["machines"][host][window_start_s:]
-                                                for host in getattr(deployment, f"{role}_hosts")]))
+        role_hosts = {role: getattr(deployment, f"{role}_hosts")
+                      for role in ("client", "storage", "monitor")}
+        samples = {host: values[window_start_s:] for host, values in report["machines"].items()}
+        lines += [format_machines(role, [samples[host] for host in hosts])
+                  for role, hosts in role_hosts.items()]
+        lines += format_time_shares(role_hosts, samples, report["client_machines"])
         if problems := report["problems"]:
             lines += [f"{len(problems)} PROBLEMS:", *problems[:MAX_LISTED_COUNT]]
         return "\n".join(lines) + "\n"

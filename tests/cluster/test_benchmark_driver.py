@@ -41,13 +41,13 @@ class Machines:
         assert [process.returncode for process in processes] == [0] * len(processes)
         return outputs[0]
 
-    def start_cluster(self):
+    def start_cluster(self, *arguments):
         ips = self.network.ips
         host_lists = [argument for role, hosts in HOSTS.items()
                       for argument in [f"--{role}-hosts", *map(ips.get, hosts)]]
         return self.run_step("start", *host_lists, "--config-directory", self.directory / "config",
                              "--program", RECKON, "--nodes-per-host=1", "--pgs=32", "--objects=300",
-                             get_host_arguments=lambda host: ["--host", ips[host]])
+                             *arguments, get_host_arguments=lambda host: ["--host", ips[host]])
 
     def run_load(self, name, *arguments):
         verdict = self.run_step("run", name, "--clients=12", *arguments)
@@ -66,6 +66,11 @@ def machines(tmp_path):
             machines.run_step("stop")
 
 
+def sum_storage_samples(machines, report, name):
+    return sum(sample.get(name, 0) for host in HOSTS["storage"]
+               for sample in report["machines"][machines.network.ips[host]])
+
+
 def test_several_loads_run_on_one_preloaded_cluster(machines):
     assert "300 objects of video verified" in machines.start_cluster()
 
@@ -78,6 +83,17 @@ def test_several_loads_run_on_one_preloaded_cluster(machines):
     assert 0 in [node_id for node_id, _ in report["down_events"]]
     assert [len(samples) for samples in report["machines"].values()] == [4] * 7
     assert "after the rate change at second 2" in verdict
+
+    assert "storage cores: user" in verdict and "last client machine: p50" in verdict
+    assert len(report["client_machines"]) == 2
+    assert sum_storage_samples(machines, report, "cache_hits") > 0
+    assert 0.5 < sum_storage_samples(machines, report, "read_count") / sum(counts) < 2
+
+    machines.start_cluster("--uncached")
+    verdict, report = machines.run_load("uncached", "--load", "300:2")
+    assert sum_storage_samples(machines, report, "read_count") > 0
+    assert sum_storage_samples(machines, report, "cache_hits") == 0
+    assert "uncached" in verdict.splitlines()[0].partition(":")[2]
 
     assert "verified" not in machines.start_cluster()
     verdict, report = machines.run_load("cut", "--load", "200:2", "200:3", "--cut-off-at=1",
