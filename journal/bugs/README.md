@@ -181,7 +181,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |
 | [SVC-4](SVC-4.md) | Partly fixed | Calls time out in a closed loop over many clients |
 | [SVC-5](SVC-5.md) | Partly fixed | Calls fail after a cut-off of 5 s |
-| [SVC-6](SVC-6.md) | Partly fixed | A returning node stalls writes on a slow link |
+| [SVC-6](SVC-6.md) | Fixed | A returning node stalls writes on a slow link |
 | [SVC-7](SVC-7.md) | Partly fixed | Overload marks healthy nodes down, and several slow disks stay up |
 | [SVC-8](SVC-8.md) | Fixed | Peering resends pending large puts without end |
 | [SVC-9](SVC-9.md) | Fixed | Unanswered host names block all other lookups |
@@ -192,7 +192,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-22](SVC-22.md) | Fixed | A listing through holders failed on slow bulk connections |
 | [SVC-30](SVC-30.md) | Fixed | A needed node with a stalled disk flaps, and a pg whose disks all stall serves no read |
 | [SVC-31](SVC-31.md) | Fixed | A held-down node was not released to replace a stalled disk |
-| [SVC-32](SVC-32.md) | Open | Nodes of 0.3 cannot copy from a stalled disk once the monitors are upgraded |
+| [SVC-32](SVC-32.md) | Obsolete | Nodes of 0.3 cannot copy from a stalled disk once the monitors are upgraded |
 | [SVC-33](SVC-33.md) | Open | A hung disk slows the copy from a stalled but readable one |
 | [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |

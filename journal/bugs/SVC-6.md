@@ -16,7 +16,7 @@ copies a range only once it has its rows, so releasing a holder never removes th
 **Cost.** New fields in the seal, the stage and the log. For about 2 s after a primary joins, each write needs one more round
 trip. Until `cluster finalize`, writes still wait, because release 0.3 would ignore the missing range and execute a request twice.
 
-**Open before `cluster finalize`.** Until then any node may restart as release 0.3, so the fix would have to be safe under that code:
+**Why 0.4 left it open before `cluster finalize`.** Until then any node may restart as release 0.3, so the fix would have to be safe under that code:
 
 1. A write within the bound needs the new member's acknowledgement (P1), so that member must be on disk as a member before it has all rows.
 2. Take two executions that differ in one row which it lacks. In one, request r has committed; in the other, r was lost on its way. Then
@@ -26,8 +26,9 @@ trip. Until `cluster finalize`, writes still wait, because release 0.3 would ign
 
 That floor is for all pgs of a node, and spreads with each page of rows. A node also starts with a cluster time of at least its floor plus the
 lifetime of a request, so the restart would advance the cluster's time by 60 s, and every write in flight anywhere would end with an unknown
-outcome. That is worse than the wait, and a state that 0.3 cannot serve from would break the downgrade. A joining node that still runs 0.3 waits whatever the others do. The expected failure is `ServiceDelay.WritesContinueWhile*BeforeFinalize`.
+outcome. That is worse than the wait, and a state that 0.3 cannot serve from would break the downgrade. A joining node that still runs 0.3 waits whatever the others do.
 
-**Tests.** `BlockingRowFetch.*` and `ServiceDelay.StageFetchesEachPage*` at feature level 3. At level 4,
-`ServiceDelay.WritesContinueWhileASubstituteFetchesALargeRequestTable`, `MissingRequestRows.*` for P3, `BackgroundRowFetch.*` and
+Release 0.5 [never serves below level 4](../upgrade-window.md), which ends the bug.
+
+**Tests.** `ServiceDelay.WritesContinueWhileASubstituteFetchesALargeRequestTable`, `MissingRequestRows.*` for P3, `RepeatedDivergence.*` and
 `ServiceDelay.SubstituteFetchesEachPageOfRequestRowsOnceAndSeveralAtATime`.
