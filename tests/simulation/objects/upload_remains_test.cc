@@ -153,8 +153,18 @@ TEST_F(UploadRemainsTest, HalfDoneCompletionOfRelease01RestoresNoKeyThatRelease0
   }
   cluster.run_for(1s);
   ASSERT_EQ(get_primary().get_store()->find_object(pg, make_object_key(kKey)).sequence, 0);
-  const std::string_view outcome = complete_part();
-  expect_known_bug("CLIENT-13", [&] { EXPECT_EQ(outcome, "not_found"); });
+  EXPECT_EQ(complete_part(), "not_found");
+}
+
+TEST_F(UploadRemainsTest, OpenUploadOfRelease01OutlivesTheDeletionOfAnotherKey) {
+  put_part();
+  write_marker_of_release_01();
+  std::string other_key = "other";
+  while (cluster.locate_key(other_key) != pg) other_key += 'x';
+  ASSERT_TRUE(put_data(other_key, "value"));
+  ASSERT_TRUE(remove_key(other_key));
+  cluster.run_for(2 * kScanInterval);
+  EXPECT_EQ(complete_part(), "ok");
 }
 
 TEST_F(UploadRemainsTest, ChunksOfADeadPartWriterAreCollected) {
