@@ -13,7 +13,6 @@ from xml.etree import ElementTree
 import pytest
 
 from harness.gateway import Gateway, get_error_code
-from harness.known_bugs import check_promise, mark_known_bug
 from harness.processes import RECKON, TIMEOUT_S, run_command, wait_until
 from test_s3_http import MIB, TARGET, connect_to, format_head, read_response, start_put
 
@@ -72,8 +71,7 @@ def format_upload(cluster):
     ).encode() + content + b"\r\n0\r\n\r\n"
 
 
-@pytest.mark.parametrize("split_index, padding_size", [
-    (0, 0), (1, 0), pytest.param(1, 40 * KIB, marks=mark_known_bug("S3-2"))])
+@pytest.mark.parametrize("split_index, padding_size", [(0, 0), (1, 0), (1, 40 * KIB)])
 def test_pause_cancels_no_upload_of_an_unchanged_key(
         cluster, gateway, format_upload, split_index, padding_size):
     content = b"upload" + bytes(padding_size)
@@ -90,8 +88,26 @@ def test_pause_cancels_no_upload_of_an_unchanged_key(
             connection.close()
     count_name = 'request_duration_seconds_count{operation="PutObject"}'
     wait_until(lambda: gateway.read_metric(count_name) == 2, "the second upload")
-    with check_promise():
-        assert cluster.get_object("object") == content
+    assert cluster.get_object("object") == content
+
+
+@pytest.mark.parametrize("delay_s", [0.1, 0.6, 1.3])
+def test_upload_dates_from_its_first_byte_in_a_pause(cluster, gateway, format_upload, delay_s):
+    upload = format_upload("object", bytes(40 * KIB))
+    with connect_to(gateway) as connection:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.sendall(upload)
+        assert read_response(connection).status == 200
+        with pause_gateway(gateway):
+            time.sleep(delay_s)
+            connection.sendall(upload[:1])
+            cluster.run_cli("put", "default/object", "-", stdin=b"later")
+            time.sleep(1)
+            connection.sendall(upload[1:])
+            connection.close()
+    count_name = 'request_duration_seconds_count{operation="PutObject"}'
+    wait_until(lambda: gateway.read_metric(count_name) == 2, "the second upload")
+    assert cluster.get_object("object") == b"later"
 
 
 def test_first_request_does_not_date_from_the_start_of_its_connection(cluster, gateway):

@@ -18,9 +18,17 @@ constexpr uint64_t kBytesPerSlowThreshold = 16 * kMiB;
 // The read timeout of the AWS SDKs is 30 s or more.
 constexpr Duration kMaxKeepAliveInterval = 20s;
 
-// The workers' clients share the descriptors that HTTP connections may not take.
-size_t get_node_connection_limit(const GatewayOptions& options) {
+// The workers share the descriptors that HTTP connections may not take.
+size_t get_worker_descriptor_limit(const GatewayOptions& options) {
   return (get_process_connection_limit() - options.max_connection_count) / options.thread_count;
+}
+
+size_t get_pause_timer_count(const GatewayOptions& options) {
+  return std::min(PollClock::kMaxPauseTimerCount, get_worker_descriptor_limit(options) / 8);
+}
+
+size_t get_node_connection_limit(const GatewayOptions& options) {
+  return get_worker_descriptor_limit(options) - get_pause_timer_count(options);
 }
 
 // Leaves out the query, which may hold a signature.
@@ -40,6 +48,7 @@ void log_request(const HttpResult<HttpRequest>& request, std::string_view reques
 Worker::Worker(const ClientConfig& config, SharedState& shared,
                const CertificateSource& certificates)
     : client_(config, get_node_connection_limit(shared.options)),
+      poll_clock_(loop_, get_pause_timer_count(shared.options)),
       leader_(loop_, client_.messenger, config.monitor_addresses),
       services_{shared, loop_, client_.core, leader_,
                 [this](Callback<> callback) { loop_.post(std::move(callback)); }},

@@ -53,7 +53,7 @@ class Worker {
 
   ClientLoop client_;
   EventLoop& loop_ = client_.event_loop;
-  PollClock poll_clock_{loop_};
+  PollClock poll_clock_;
   LeaderConnection leader_;
   Services services_;
   const CertificateSource& certificates_;
