@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "common/ids.h"
 #include "runtime/transport.h"
 
@@ -14,6 +16,8 @@ struct PgUsage {
   uint64_t uncollected_bytes = 0;
   // The sample covers only a part of the history, because no holder of the rest has answered.
   bool is_lower_bound = false;
+  // With `is_lower_bound`: each of those holders was asked and has failed.
+  bool lacks_holder = false;
 };
 
 // From the monitor leader to a storage node. A pg is in the reply of its primary or, while
@@ -21,6 +25,10 @@ struct PgUsage {
 struct SamplePgUsageRequest {
   static constexpr MessageType kType{730};
   using Reply = std::vector<std::pair<PgId, PgUsage>>;
+
+  // Feature level 5. These are sampled as well as the pools with a quota, because they will get
+  // one.
+  std::set<PoolId> pending_pools;
 };
 
 }  // namespace reckon

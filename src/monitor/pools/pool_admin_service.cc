@@ -113,6 +113,9 @@ Task<Result<PoolInfo>> PoolAdminService::handle_request(CreatePoolRequest reques
 }
 
 Task<Result<PoolInfo>> PoolAdminService::handle_request(UpdatePoolRequest request) {
+  if (request.quota_bytes > 0U) {
+    RECKON_CO_RETURN_IF_ERROR(co_await quotas_.measure_pool(request.pool));
+  }
   co_return co_await commit_pool_edit(
       changes_, request.origin,
       fmt::format("set pool {}{}{}", describe_pool(*context_.state.get_map(), request.pool),

@@ -1,5 +1,6 @@
 #include "monitor/pools/quota_enforcer.h"
 
+#include "map/feature_level.h"
 #include "map/pg_layout.h"
 #include "monitor/admin/names.h"
 #include "monitor/node_caller.h"
@@ -14,6 +15,8 @@ constexpr uint64_t kMinOverheadLimitBytes = 16 * kMiB;
 // The committed samples of a pool's pgs may be off by this fraction of its quota in total.
 constexpr uint64_t kCommitToleranceDivisor = 1000;
 constexpr size_t kMaxSamplesPerCommit = 1024;
+// A pg whose history is moving, or whose chunks await collection, takes up to three samples.
+constexpr int kMaxFirstMeasurementSampleCount = 5;
 
 std::optional<PgUsage> find_pg_usage(const PgUsageTable& table, PgId pg) {
   if (!table.contains(pg.pool) || !table.at(pg.pool).contains(pg.index)) return std::nullopt;
@@ -54,15 +57,60 @@ std::vector<std::string> QuotaEnforcer::list_warnings() const {
                       format_node_ids(node_ids))};
 }
 
+Task<Result<void>> QuotaEnforcer::measure_pool(PoolId id) {
+  Scheduler& scheduler = context_.scheduler;
+  const Duration interval = context_.options.quota_interval;
+  while (true) {
+    const MapPointer map = context_.state.get_map();
+    const PoolInfo* const pool = map->find_pool(id);
+    if (pool == nullptr || pool->quota_bytes > 0 ||
+        map->get_feature_level() < kRelease05FeatureLevel) {
+      co_return {};
+    }
+    const auto [pending, is_new] =
+        pending_pools_.try_emplace(id, PendingPool{scheduler.get_time()});
+    // The samples must outlast the commit of the quota.
+    pending->second.expiry_time = scheduler.get_time() + 2 * interval;
+    if (is_new) {
+      std::ignore = co_await measure_usage(map);
+      continue;
+    }
+    const std::optional<PgId> pg = find_unmeasured_pg(*pool);
+    if (!pg) co_return {};
+    if (scheduler.get_time() >=
+        pending->second.start_time + kMaxFirstMeasurementSampleCount * interval) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "pool {:?} got no quota, because no node reports the size of pg {}; "
+                           "start its nodes (see `reckon status`)",
+                           pool->name, *pg);
+    }
+    co_await sleep_for(scheduler, interval / 10);
+  }
+}
+
+std::optional<PgId> QuotaEnforcer::find_unmeasured_pg(const PoolInfo& pool) const {
+  for (const PgId pg : list_pg_ids(pool)) {
+    const PgRecord* const record = context_.state.get_pg_records().find_record(pg);
+    if (record != nullptr && !record->writable.members.empty() && !find_pg_usage(pg_usage_, pg)) {
+      return pg;
+    }
+  }
+  return std::nullopt;
+}
+
 Task<void> QuotaEnforcer::enforce_quotas() {
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.quota_interval);
     const MapPointer map = context_.state.get_map();
-    if (pg_usage_.empty()) pg_usage_ = context_.state.get_pg_usage();
-    const auto lacks_quota = [&](const auto& entry) { return !has_quota(*map, entry.first); };
+    std::erase_if(pending_pools_, [&](const auto& entry) {
+      return entry.second.expiry_time < context_.scheduler.get_time();
+    });
+    const auto lacks_quota = [&](const auto& entry) {
+      return !has_quota(*map, entry.first) && !pending_pools_.contains(entry.first);
+    };
     std::erase_if(pg_usage_, lacks_quota);
     std::erase_if(histories_, lacks_quota);
-    if (std::ranges::none_of(map->get_pools(), &PoolInfo::quota_bytes)) {
+    if (pending_pools_.empty() && std::ranges::none_of(map->get_pools(), &PoolInfo::quota_bytes)) {
       missed_sample_counts_.clear();
       continue;
     }
@@ -138,6 +186,7 @@ Task<void> QuotaEnforcer::update_pool(PoolInfo pool, PoolUsage usage) {
 }
 
 Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(MapPointer map) {
+  if (pg_usage_.empty()) pg_usage_ = context_.state.get_pg_usage();
   const auto replies = co_await collect_samples(map);
   std::map<PgId, PgUsage> lower_bounds;
   for (const SamplePgUsageRequest::Reply& samples : replies) {
@@ -156,7 +205,8 @@ Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(Ma
       total.overhead_bytes += static_cast<double>(usage.overhead_bytes);
     }
   }
-  // The writes of a lower bound may have replaced those of the last sample, so the larger counts.
+  // The writes of a lower bound may have replaced those of the last sample. Until the holders have
+  // failed to tell, the larger counts. Then both do, because all of the writes may have new keys.
   for (const auto& [pg, bound] : lower_bounds) {
     const PoolInfo* const pool = map->find_pool(pg.pool);
     if (pool == nullptr) continue;
@@ -164,22 +214,24 @@ Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(Ma
     const PgUsage last = sample.value_or(PgUsage());
     PoolUsage& total = totals.try_emplace(pg.pool, PoolUsage{.coverage = 0}).first->second;
     if (!sample) total.coverage += 1.0 / get_pg_count(*pool);
+    const PgUsage overlap = bound.lacks_holder ? PgUsage() : last;
     total.size_bytes +=
-        static_cast<double>(std::max(bound.size_bytes, last.size_bytes) - last.size_bytes);
+        static_cast<double>(bound.size_bytes - std::min(bound.size_bytes, overlap.size_bytes));
     total.overhead_bytes += static_cast<double>(
-        std::max(bound.overhead_bytes, last.overhead_bytes) - last.overhead_bytes);
+        bound.overhead_bytes - std::min(bound.overhead_bytes, overlap.overhead_bytes));
   }
   co_return totals;
 }
 
 Task<std::vector<SamplePgUsageRequest::Reply>> QuotaEnforcer::collect_samples(MapPointer map) {
+  SamplePgUsageRequest request;
+  for (const auto& [id, pending] : pending_pools_) request.pending_pools.insert(id);
   TaskScope scope;
   std::map<NodeId, Future<Result<SamplePgUsageRequest::Reply>>> calls;
   for (const NodeInfo& node : map->get_nodes()) {
     if (!map->get_liveness(node.id).is_up) continue;
-    calls[node.id] =
-        start_task(scope, call_node(context_, {node.id, node.address}, SamplePgUsageRequest{},
-                                    {context_.options.quota_interval}));
+    calls[node.id] = start_task(scope, call_node(context_, {node.id, node.address}, request,
+                                                 {context_.options.quota_interval}));
   }
   std::vector<SamplePgUsageRequest::Reply> replies;
   std::map<NodeId, size_t> missed_counts;

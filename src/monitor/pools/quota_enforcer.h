@@ -12,6 +12,10 @@ class QuotaEnforcer {
  public:
   QuotaEnforcer(const MonitorContext& context, ChangeExecutor& changes);
 
+  // Measures every pg of a pool that is about to get a quota, which could otherwise omit the pgs
+  // whose members are down. Fails with Unavailable if one is not measured within a few samples.
+  Task<Result<void>> measure_pool(PoolId id);
+
   // For `reckon status`.
   std::vector<std::string> list_warnings() const;
 
@@ -37,7 +41,15 @@ class QuotaEnforcer {
     double peak_bytes = 0;
   };
 
+  // A pool that is sampled without a quota. The repetitions of a request share it.
+  struct PendingPool {
+    MonotonicTime start_time;
+    MonotonicTime expiry_time;
+  };
+
   Task<void> enforce_quotas();
+  // Returns a pg that has had a writable activation but has no sample.
+  std::optional<PgId> find_unmeasured_pg(const PoolInfo& pool) const;
   // Adds the uncollected bytes beyond the pool's limit to `usage.size_bytes`.
   void limit_uncollected_bytes(const PoolInfo& pool, PoolUsage& usage);
   Task<void> update_pool(PoolInfo pool, PoolUsage usage);
@@ -54,6 +66,7 @@ class QuotaEnforcer {
   // The last sample of each pg.
   PgUsageTable pg_usage_;
   std::map<PoolId, UsageHistory> histories_;
+  std::map<PoolId, PendingPool> pending_pools_;
   TaskScope tasks_;
 };
 

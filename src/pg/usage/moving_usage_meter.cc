@@ -39,6 +39,7 @@ MovingUsageMeter::ContentSizes MovingUsageMeter::get_content_sizes(std::string_v
 
 Task<void> MovingUsageMeter::update_sizes(PgView view) {
   if (!baseline_) baseline_ = co_await fetch_baseline(view);
+  lacks_holder_ = !baseline_;
   if (!baseline_) co_return;
   RangeSet uncounted = context_.store.get_replica(view.pg).claims;
   uncounted.remove(baseline_->counted_ranges);

@@ -28,6 +28,8 @@ class MovingUsageMeter {
   }
   // Returns nothing until an update has completed, and after one has failed.
   const std::optional<PgSizes>& get_sizes() const { return sizes_; }
+  // Returns whether no former member has answered the last attempt to start from its sizes.
+  bool lacks_holder() const { return lacks_holder_; }
   // Returns the size of the former member's open uploads, whose markers this store may lack, with
   // the chunks that they have received since.
   uint64_t get_inherited_upload_bytes() const { return inherited_upload_bytes_; }
@@ -67,6 +69,7 @@ class MovingUsageMeter {
   std::unique_ptr<Baseline> baseline_;
   std::optional<PgSizes> sizes_;
   uint64_t inherited_upload_bytes_ = 0;
+  bool lacks_holder_ = false;
   TaskScope task_;
 };
 

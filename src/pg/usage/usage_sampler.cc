@@ -22,8 +22,9 @@ bool is_usage_reporter(const ActivationContext& active) {
 UsageSampler::UsageSampler(PgContext& context, PgTable& pgs)
     : context_(context), pgs_(pgs), holder_scans_(kMaxHolderScanCount) {
   context.messenger.register_handler<SamplePgUsageRequest>(
-      {Role::Monitor},
-      [this](SamplePgUsageRequest, const auto& responder) { responder.send_reply(sample_pgs()); });
+      {Role::Monitor}, [this](const SamplePgUsageRequest& request, const auto& responder) {
+        responder.send_reply(sample_pgs(request));
+      });
   context.messenger.register_handler<ReadHolderUsageRequest>(
       {Role::Node}, [this](const ReadHolderUsageRequest& request, const auto& responder) {
         const PgId id = request.view.pg;
@@ -47,10 +48,11 @@ Task<void> UsageSampler::answer_holder_requests(PgId pg) {
   for (const auto& responder : responders.mapped()) responder.send_reply(reply);
 }
 
-std::vector<const ActivationContext*> UsageSampler::list_activations() const {
+std::vector<const ActivationContext*> UsageSampler::list_activations(
+    const std::set<PoolId>& pending_pools) const {
   std::vector<const ActivationContext*> activations;
   for (const PoolInfo& pool : context_.map->get_pools()) {
-    if (pool.quota_bytes == 0) continue;
+    if (pool.quota_bytes == 0 && !pending_pools.contains(pool.id)) continue;
     for (const PgId id : pgs_.list_pool_pgs(pool.id)) {
       const ActiveMember* const member = pgs_.find_pg(id)->get_membership().get_active_member();
       if (member != nullptr && is_usage_reporter(member->get_context())) {
@@ -69,13 +71,13 @@ std::optional<PgSizes> UsageSampler::find_sizes(PgId pg) const {
   return get_stored_sizes(context_.store, pg);
 }
 
-SamplePgUsageRequest::Reply UsageSampler::sample_pgs() {
+SamplePgUsageRequest::Reply UsageSampler::sample_pgs(const SamplePgUsageRequest& request) {
   const MonotonicTime now = context_.scheduler.get_time();
   std::erase_if(collection_deadlines_, [&](const auto& entry) { return entry.second < now; });
   SamplePgUsageRequest::Reply samples;
   std::map<PgId, uint64_t> delayed_upload_bytes;
   std::map<PgId, SampledPg> previous_pgs = std::exchange(sampled_pgs_, {});
-  for (const ActivationContext* const active : list_activations()) {
+  for (const ActivationContext* const active : list_activations(request.pending_pools)) {
     const PgId pg = active->get_pg();
     SampledPg& sampled = sampled_pgs_[pg] = std::move(previous_pgs[pg]);
     if (sampled.activation != active->activation.id) sampled = {active->activation.id};
@@ -90,7 +92,8 @@ SamplePgUsageRequest::Reply UsageSampler::sample_pgs() {
       const PgSizes stored = get_stored_sizes(context_.store, pg);
       samples.emplace_back(pg, PgUsage{.size_bytes = stored.object_bytes + stored.upload_bytes,
                                        .overhead_bytes = stored.overhead_bytes,
-                                       .is_lower_bound = true});
+                                       .is_lower_bound = true,
+                                       .lacks_holder = sampled.meter->lacks_holder()});
       continue;
     }
     PgUsage usage{sizes->object_bytes + sizes->upload_bytes, sizes->overhead_bytes};

@@ -25,9 +25,10 @@ class UsageSampler {
   };
 
   // Returns the activations, in pools with a quota, whose usage this node reports.
-  std::vector<const ActivationContext*> list_activations() const;
+  std::vector<const ActivationContext*> list_activations(
+      const std::set<PoolId>& pending_pools) const;
   // Omits a pg whose first measurement is running. The leader keeps its last sample.
-  SamplePgUsageRequest::Reply sample_pgs();
+  SamplePgUsageRequest::Reply sample_pgs(const SamplePgUsageRequest& request);
   std::optional<PgSizes> find_sizes(PgId pg) const;
   // Returns whether the pg's collection waits, or may not yet have caught up.
   bool track_collection_delay(const ActivationContext& active);

@@ -5,7 +5,6 @@
 #include "protocol/holder_usage_messages.h"
 #include "protocol/scrub_messages.h"
 #include "simulation/scenarios/gateway_scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -304,13 +303,28 @@ TEST_P(QuotaWithoutFormerMembers, LimitsTheNewWrites) {
   EXPECT_FALSE(is_full_after_samples());
   crash_nodes({a, b, c});
   cluster.run_for(3s);
-  for (int index = 0; index < 9; ++index) put_value(d, std::to_string(index), value);
+  put_value(d, "8", value);
   cluster.run_for(10s);
   EXPECT_FALSE(is_pool_full(cluster));
   put_value(d, "9", value);
   EXPECT_TRUE(is_full_after_samples());
   ASSERT_EQ(run_mutation(d, make_delete("9")), "applied");
   EXPECT_FALSE(is_full_after_samples());
+}
+
+TEST_P(QuotaWithoutFormerMembers, CountsOverwritesAsNewKeysOnlyUntilAHolderAnswers) {
+  if (!GetParam()) holds.hold_messages<ReadHolderUsageRequest>();
+  start_move();
+  cluster.run_for(3s);
+  crash_nodes({a, b, c});
+  cluster.run_for(3s);
+  for (const char* const key : {"0", "1"}) put_value(d, key, value);
+  cluster.run_for(10s);
+  EXPECT_TRUE(is_pool_full(cluster));
+  holds.stop_all_holds();
+  holds.hold_messages<CopyRequest>();
+  a.start();
+  wait_until([&] { return !is_pool_full(cluster); });
 }
 
 INSTANTIATE_TEST_SUITE_P(, QuotaWithoutFormerMembers, testing::Bool());
@@ -321,7 +335,7 @@ TEST_F(MovingQuota, AddsNewKeysToThoseOfFormerMembersThatAreDown) {
   cluster.run_for(3s);
   for (const char* const key : {"8", "9"}) put_value(d, key, value);
   cluster.run_for(10s);
-  expect_known_bug("REC-43", [&] { EXPECT_TRUE(is_pool_full(cluster)); });
+  EXPECT_TRUE(is_pool_full(cluster));
 }
 
 // `reckon pool list` shows the replica that claims the most.
@@ -428,12 +442,30 @@ TEST_F(QuotaAfterElection, OmitsAnObjectThatWasDeletedBeforeTheFailure) {
 
 using QuotaSetDuringAnOutage = QuotaAfterElection;
 
-TEST_F(QuotaSetDuringAnOutage, CountsAPgWhoseMembersAreDown) {
+TEST_F(QuotaSetDuringAnOutage, IsRefusedUntilEveryPgIsMeasured) {
+  const std::string key = crash_members();
+  const UpdatePoolRequest request{.pool = cluster.get_latest_map()->get_pools().front().id,
+                                  .quota_bytes = 10 * kQuotaChunkSize};
+  const Result<PoolInfo> pool = cluster.wait_for(cluster.call_admin(request));
+  ASSERT_FALSE(pool);
+  EXPECT_NE(pool.error().message.find("no node reports the size of pg"), std::string::npos)
+      << pool.error().message;
+  EXPECT_EQ(cluster.get_latest_map()->get_pools().front().quota_bytes, 0);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (!node.is_running()) node.start();
+  }
+  cluster.run_for(10s);
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  EXPECT_TRUE(is_full_after_put(key));
+}
+
+TEST_F(QuotaSetDuringAnOutage, CountsAPgWhoseMembersFailDirectlyAfterIt) {
+  const UpdatePoolRequest request{.pool = cluster.get_latest_map()->get_pools().front().id,
+                                  .quota_bytes = 10 * kQuotaChunkSize};
+  ASSERT_TRUE(cluster.wait_for(cluster.call_admin(request)));
   const std::string key = crash_members();
   cluster.run_for(5s);
-  set_pool_quota(cluster, 10 * kQuotaChunkSize);
-  const bool is_full = is_full_after_put(key);
-  expect_known_bug("REC-21", [&] { EXPECT_TRUE(is_full); });
+  EXPECT_TRUE(is_full_after_put(key));
 }
 
 class ReachedQuota : public Scenario {
