@@ -4,6 +4,7 @@
 #include "client/object_requests.h"
 #include "client/version_floor.h"
 #include "common/event_counter.h"
+#include "protocol/object_settings.h"
 
 namespace reckon {
 namespace {
@@ -291,7 +292,8 @@ Task<Result<std::vector<KeyEntry>>> list_keys(RequestRouter& router, KeyQuery qu
   }
 }
 
-Task<Result<ListPage>> list_objects(RequestRouter& router, std::string pool, ListOptions options) {
+Task<Result<ListPage>> list_objects_with_storage_classes(RequestRouter& router, std::string pool,
+                                                         ListOptions options) {
   RECKON_CO_RETURN_IF_ERROR(validate_list_options(options));
   KeyRange range{.prefix = make_object_key(options.prefix), .delimiter = options.delimiter};
   range.start_key =
@@ -311,9 +313,20 @@ Task<Result<ListPage>> list_objects(RequestRouter& router, std::string pool, Lis
     if (common_prefix) {
       page.common_prefixes.push_back(std::move(name));
     } else {
+      std::string storage_class = std::move(entry.info.storage_class);
       page.objects.push_back({std::move(name), make_object_stat(std::move(entry.info))});
+      if (storage_class.empty()) continue;
+      page.objects.back().stat.metadata[kStorageClassName] = std::move(storage_class);
     }
   }
+  co_return page;
+}
+
+Task<Result<ListPage>> list_objects(RequestRouter& router, std::string pool, ListOptions options) {
+  Result<ListPage> page =
+      co_await list_objects_with_storage_classes(router, std::move(pool), std::move(options));
+  RECKON_CO_RETURN_IF_ERROR(page);
+  for (ListedObject& object : page->objects) object.stat.metadata.clear();
   co_return page;
 }
 

@@ -22,5 +22,8 @@ Task<Result<std::vector<KeyEntry>>> list_keys(RequestRouter& router, KeyQuery qu
                                               Duration timeout);
 
 Task<Result<ListPage>> list_objects(RequestRouter& router, std::string pool, ListOptions options);
+// The same, but the metadata of each object has its kStorageClassName entry, if any.
+Task<Result<ListPage>> list_objects_with_storage_classes(RequestRouter& router, std::string pool,
+                                                         ListOptions options);
 
 }  // namespace reckon

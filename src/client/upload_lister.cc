@@ -6,6 +6,7 @@
 #include "client/upload.h"
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "protocol/object_settings.h"
 
 namespace reckon {
 namespace {
@@ -126,6 +127,10 @@ class UploadPageBuilder {
         if (!marker || !upload_keys || (!name.empty() && marker->object_name != name)) continue;
         MultipartUpload upload{start_.pool, marker->object_name,
                                format_upload_id(upload_keys->upload_id)};
+        if (std::string storage_class = find_storage_class((*records)[index].metadata);
+            !storage_class.empty()) {
+          page_.storage_classes[upload.upload_id] = std::move(storage_class);
+        }
         if (is_after(upload, start_)) uploads.push_back({std::move(upload), marker->creation_time});
       }
       if (entries->size() < query.max_entry_count) break;

@@ -14,6 +14,8 @@ struct UploadPage {
   bool is_truncated = false;
   // The last entry, or the start of the page if it has none. A common prefix has no upload id.
   MultipartUpload marker;
+  // By upload id, for at least those of `uploads` that have one.
+  std::map<std::string, std::string> storage_classes;
 };
 
 // Returns the first `options.limit` entries after the key `options.start_after`. Unless

@@ -19,6 +19,7 @@ inline constexpr size_t kMaxInlineSize = kMiB;
 // Encoded size: 8 KiB of names and values, and their lengths.
 inline constexpr size_t kMaxMetadataSize = 24 * kKiB;
 inline constexpr size_t kMaxTagSize = 64;
+inline constexpr size_t kMaxStorageClassSize = 32;
 
 // A clock shared by the cluster. It advances with each node's monotonic clock and jumps forward to
 // the highest value heard from a node or monitor, so no wall clock can affect it.
@@ -84,6 +85,8 @@ struct ObjectInfo {
   std::optional<ClusterTime::duration> edit_delay;
   // Feature level 5. Set in a tombstone that records the expiry of that version.
   ObjectVersion expired_version{};
+  // Feature level 5. The primary copies it from an object's metadata, which listings do not read.
+  std::string storage_class;
 
   // Returns the version that clients see and that conditions compare.
   ObjectVersion get_version() const {
@@ -109,7 +112,10 @@ struct ObjectInfo {
     if (lifetime < seconds(0)) return Lifetime::max();
     return std::clamp<seconds>(lifetime, seconds(1), Lifetime::max());
   }
-  bool is_valid() const { return kind <= ObjectKind::Manifest && tag.size() <= kMaxTagSize; }
+  bool is_valid() const {
+    return kind <= ObjectKind::Manifest && tag.size() <= kMaxTagSize &&
+           storage_class.size() <= kMaxStorageClassSize;
+  }
 
   friend bool operator==(const ObjectInfo&, const ObjectInfo&) = default;
 };

@@ -1,5 +1,7 @@
 #include "protocol/object_settings.h"
 
+#include <absl/strings/ascii.h>
+
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
@@ -28,6 +30,24 @@ bool is_private_object(const Metadata& metadata) {
 
 void mark_object_private(Metadata& metadata) {
   if (!is_private_object(metadata)) metadata.emplace(kAclName, kPrivateAcl);
+}
+
+bool is_valid_storage_class(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxStorageClassSize &&
+         std::ranges::all_of(name, [](char byte) {
+           return absl::ascii_isalnum(byte) || byte == '_' || byte == '-' || byte == '.';
+         });
+}
+
+std::string find_storage_class(const Metadata& metadata) {
+  const auto entry = metadata.find(kStorageClassName);
+  return entry != metadata.end() && is_valid_storage_class(entry->second) ? entry->second : "";
+}
+
+std::string find_storage_class(const Bytes& encoded_metadata) {
+  // Most puts need no decoding.
+  if (encoded_metadata.view().find(kStorageClassName) == std::string_view::npos) return "";
+  return find_storage_class(decode<Metadata>(encoded_metadata).value_or(Metadata()));
 }
 
 bool is_access_restriction(const StoredObject& current, const StoredObject& next) {

@@ -94,6 +94,15 @@ def test_rclone(run_rclone, source_directory):
 
 
 @pytest.mark.parametrize("gateway", ["http"], indirect=True)
+def test_rclone_migrates_a_storage_class(s3, run_rclone):
+    s3.put_object(Bucket="default", Key="source/clip", Body=b"clip", StorageClass="STANDARD_IA")
+    # rclone 1.60 does not yet forward the class by itself.
+    run_rclone("copy", "--metadata", "--disable=Copy", "--s3-storage-class=STANDARD_IA",
+               ":s3:default/source", ":s3:default/target")
+    assert s3.head_object(Bucket="default", Key="target/clip")["StorageClass"] == "STANDARD_IA"
+
+
+@pytest.mark.parametrize("gateway", ["http"], indirect=True)
 def test_rclone_detects_overwrites_by_other_clients(cluster, python_client, s3, run_rclone,
                                                     tmp_path):
     for content in (os.urandom(2 << 20), os.urandom(2 << 20)):

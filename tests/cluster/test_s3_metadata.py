@@ -5,6 +5,8 @@ from hashlib import md5
 
 import pytest
 
+from harness.gateway import expect_error
+
 OBJECT = {"Bucket": "default", "Key": "object"}
 
 
@@ -72,3 +74,56 @@ def test_encoded_values_are_stored_as_their_text(python_client, s3):
     s3.put_object(**OBJECT, Body=b"", Metadata=headers)
     assert python_client.stat("default", "object").metadata == metadata
     assert s3.head_object(**OBJECT)["Metadata"] == headers
+
+
+def read_storage_classes(s3):
+    """Returns the class of the object by each operation that reports it."""
+    return {
+        s3.head_object(**OBJECT).get("StorageClass", "STANDARD"),
+        s3.get_object(**OBJECT).get("StorageClass", "STANDARD"),
+        s3.get_object_attributes(**OBJECT, ObjectAttributes=["StorageClass"])["StorageClass"],
+        s3.list_objects_v2(Bucket="default", Prefix="object")["Contents"][0]["StorageClass"],
+        s3.list_object_versions(Bucket="default", Prefix="object")["Versions"][0]["StorageClass"],
+    }
+
+
+@pytest.mark.parametrize("size_bytes", [1, 2**20 + 1])
+def test_storage_class_is_returned_until_a_write_replaces_it(python_client, s3, size_bytes):
+    for name in ("STANDARD_IA", "GLACIER_IR", "STANDARD", "COLD.hdd-1"):
+        s3.put_object(**OBJECT, Body=bytes(size_bytes), StorageClass=name)
+        s3.put_object_tagging(**OBJECT, Tagging={"TagSet": [{"Key": "take", "Value": "1"}]})
+        assert read_storage_classes(s3) == {name}
+        assert s3.head_object(**OBJECT)["Metadata"] == {}
+    assert [listed.stat.metadata for listed in python_client.list_objects("default", "")] == [{}]
+    s3.copy_object(**OBJECT, CopySource=OBJECT, StorageClass="ONEZONE_IA")
+    assert read_storage_classes(s3) == {"ONEZONE_IA"}
+    s3.copy_object(Bucket="default", Key="copy", CopySource=OBJECT)
+    assert "StorageClass" not in s3.head_object(Bucket="default", Key="copy")
+
+
+def test_multipart_upload_keeps_its_storage_class(s3):
+    upload_id = s3.create_multipart_upload(**OBJECT, StorageClass="STANDARD_IA")["UploadId"]
+    etag = s3.upload_part(**OBJECT, UploadId=upload_id, PartNumber=1, Body=b"part")["ETag"]
+    assert s3.list_parts(**OBJECT, UploadId=upload_id)["StorageClass"] == "STANDARD_IA"
+    [listed] = s3.list_multipart_uploads(Bucket="default")["Uploads"]
+    assert listed["StorageClass"] == "STANDARD_IA"
+    s3.complete_multipart_upload(**OBJECT, UploadId=upload_id,
+                                 MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    assert read_storage_classes(s3) == {"STANDARD_IA"}
+
+
+def test_archive_and_malformed_storage_classes_are_refused(s3):
+    for name, code in (("DEEP_ARCHIVE", "NotImplemented"), ("a<b", "InvalidStorageClass"),
+                       ("A" * 33, "InvalidStorageClass")):
+        with expect_error(code):
+            s3.put_object(**OBJECT, StorageClass=name)
+    assert s3.list_objects_v2(Bucket="default")["KeyCount"] == 0
+
+
+def test_put_accepts_the_headers_of_another_stores_response(gateway, s3):
+    headers = {"x-amz-website-redirect-location": "/next.html", "x-amz-version-id": "3HL4kqtJ",
+               "x-amz-replication-status": "COMPLETED", "x-amz-mp-parts-count": "2"}
+    assert gateway.send_signed_request("PUT", "/default/object", b"data", headers).status == 200
+    response = s3.head_object(**OBJECT)
+    assert (response["WebsiteRedirectLocation"], response["Metadata"]) == ("/next.html", {})
+    assert "VersionId" not in response

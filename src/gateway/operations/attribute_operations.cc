@@ -76,7 +76,9 @@ ResponseTask handle_get_object_attributes(const S3Request& request) {
   if (names->contains("ObjectParts") && is_multipart_object(stat, layout->part_sizes.size())) {
     RECKON_CO_RETURN_IF_ERROR(add_object_parts(xml, request.http.headers, layout->part_sizes));
   }
-  if (names->contains("StorageClass")) xml.add_text("StorageClass", "STANDARD");
+  if (names->contains("StorageClass")) {
+    xml.add_text("StorageClass", get_storage_class(stat.metadata));
+  }
   if (names->contains("ObjectSize")) xml.add_value("ObjectSize", stat.size_bytes);
   HttpResponse response = xml.finish_response();
   response.headers.add_field("Last-Modified", format_http_date(to_http_time(stat.modified_time)));

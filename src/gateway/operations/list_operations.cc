@@ -82,7 +82,8 @@ Task<Result<ListPage>> add_object_page(const S3Request& request, Listing& listin
   ListOptions options = listing.get_options();
   if (options.limit == 0) co_return ListPage();
   options.start_after = std::move(start_after);
-  Result<ListPage> page = co_await list_objects(request.router, request.path.pool, options);
+  Result<ListPage> page =
+      co_await list_objects_with_storage_classes(request.router, request.path.pool, options);
   RECKON_CO_RETURN_IF_ERROR(page);
   const bool lists_versions = request.http.target.query.contains("versions");
   const bool lists_owners = request.identity.access_key &&
@@ -99,7 +100,7 @@ Task<Result<ListPage>> add_object_page(const S3Request& request, Listing& listin
     listing.add_text("LastModified", format_iso_date(to_http_time(stat.modified_time)));
     listing.add_text("ETag", format_etag(stat));
     listing.add_value("Size", stat.size_bytes);
-    listing.add_text("StorageClass", "STANDARD");
+    listing.add_text("StorageClass", get_storage_class(stat.metadata));
     listing.close_element();
   }
   listing.add_common_prefixes(page->common_prefixes);
@@ -184,7 +185,10 @@ ResponseTask handle_list_uploads(const S3Request& request) {
     for (const char* name : {"Initiator", "Owner"})
       listing->add_user(name, request.identity.access_key->name);
     listing->add_text("Initiated", format_iso_date(creation_time));
-    listing->add_text("StorageClass", "STANDARD");
+    const auto storage_class = page->storage_classes.find(upload.upload_id);
+    listing->add_text("StorageClass", storage_class != page->storage_classes.end()
+                                          ? storage_class->second
+                                          : std::string(kDefaultStorageClass));
     listing->close_element();
   }
   listing->add_common_prefixes(page->common_prefixes);

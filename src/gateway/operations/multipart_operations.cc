@@ -252,7 +252,7 @@ ResponseTask handle_list_parts(const S3Request& request) {
   xml.add_text("UploadId", request.get_parameter("uploadId"));
   for (const char* name : {"Initiator", "Owner"})
     xml.add_user(name, request.identity.access_key->name);
-  xml.add_text("StorageClass", "STANDARD");
+  xml.add_text("StorageClass", get_storage_class(upload->metadata));
   xml.add_value("PartNumberMarker", *marker);
   xml.add_value("MaxParts", limit);
   if (checksum) {

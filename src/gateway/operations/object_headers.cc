@@ -10,9 +10,9 @@ namespace reckon::gateway {
 namespace {
 
 constexpr std::string_view kUserPrefix = "x-amz-meta-";
-constexpr std::string_view kStandardHeaders[] = {"cache-control",    "content-disposition",
-                                                 "content-encoding", "content-language",
-                                                 "content-type",     "expires"};
+constexpr std::string_view kStandardHeaders[] = {
+    "cache-control", "content-disposition", "content-encoding", "content-language", "content-type",
+    "expires",       kRedirectLocationName};
 // Leaves room for a checksum within the cluster's limit of 8 KiB.
 constexpr size_t kMaxMetadataSize = 8 * kKiB - 128;
 
@@ -62,7 +62,7 @@ void add_user_headers(FieldList& headers, const Metadata& metadata) {
   size_t omitted_count = 0;
   for (const auto& [name, value] : metadata) {
     if (is_standard_header(to_lower_case(name)) || is_checksum_header(name) ||
-        name == kChecksumTypeName || is_setting_name(name, kAclName) ||
+        name == kChecksumTypeName || name == kStorageClassName || is_setting_name(name, kAclName) ||
         is_setting_name(name, kTaggingName)) {
       continue;
     }
@@ -76,7 +76,30 @@ void add_user_headers(FieldList& headers, const Metadata& metadata) {
   if (omitted_count > 0) headers.add_field("x-amz-missing-meta", std::to_string(omitted_count));
 }
 
+// Ceph and other stores let their operators name classes, so only those of archives are refused.
+S3Result<void> add_storage_class(Metadata& metadata, std::string_view name) {
+  if (name.empty() || name == kDefaultStorageClass) return {};
+  if (name == "GLACIER" || name == "DEEP_ARCHIVE") {
+    return make_http_error(kNotImplemented,
+                           "the storage class {} needs a restore, which is not supported; send "
+                           "another, such as GLACIER_IR",
+                           name);
+  }
+  if (!is_valid_storage_class(name)) {
+    return make_http_error(kInvalidStorageClass,
+                           "{} is {:?}; expected up to {} letters, digits, '_', '-' or '.'",
+                           kStorageClassName, name, kMaxStorageClassSize);
+  }
+  metadata[kStorageClassName] = name;
+  return {};
+}
+
 }  // namespace
+
+std::string get_storage_class(const Metadata& metadata) {
+  const std::string name = find_storage_class(metadata);
+  return name.empty() ? kDefaultStorageClass : name;
+}
 
 std::string format_etag(const ObjectStat& stat) {
   if (is_md5_tag(stat.tag)) return quote_etag(stat.tag);
@@ -102,6 +125,7 @@ bool is_multipart_object(const ObjectStat& stat, size_t part_count) {
 
 S3Result<Metadata> parse_metadata(const FieldList& headers) {
   Metadata metadata;
+  RECKON_RETURN_IF_ERROR(add_storage_class(metadata, headers.get_value(kStorageClassName)));
   if (const std::string_view text = headers.get_value(kTaggingName); !text.empty()) {
     S3Result<std::string> tags = decode_tags(text).and_then(encode_tags);
     RECKON_RETURN_IF_ERROR(tags);
@@ -135,13 +159,16 @@ void add_metadata_headers(FieldList& headers, const Metadata& metadata,
   };
   constexpr std::string_view kOverridePrefix = "response-";
   for (const auto& [name, value] : overrides) {
-    if (name.starts_with(kOverridePrefix)) {
+    if (name.starts_with(kOverridePrefix) && !name.ends_with(kRedirectLocationName)) {
       add_standard_header(name.substr(kOverridePrefix.size()), value);
     }
   }
   for (const auto& [name, value] : metadata) add_standard_header(to_lower_case(name), value);
   add_standard_header("content-type", "binary/octet-stream");
   add_user_headers(headers, metadata);
+  if (std::string name = get_storage_class(metadata); name != kDefaultStorageClass) {
+    headers.add_field(kStorageClassName, std::move(name));
+  }
   if (const size_t tag_count = find_tags(metadata).size(); tag_count > 0) {
     headers.add_field("x-amz-tagging-count", std::to_string(tag_count));
   }

@@ -8,6 +8,12 @@
 
 namespace reckon::gateway {
 
+// Stored and returned, as S3 does outside its website endpoints.
+inline constexpr const char* kRedirectLocationName = "x-amz-website-redirect-location";
+inline constexpr const char* kDefaultStorageClass = "STANDARD";
+
+std::string get_storage_class(const Metadata& metadata);
+
 // Returns the quoted ETag. That is the tag if it has the form "MD5" or "MD5-PARTS". Otherwise it
 // is derived from the version, in the second form, which clients do not compare with the content.
 std::string format_etag(const ObjectStat& stat);

@@ -58,6 +58,8 @@ S3Result<Metadata> select_copy_metadata(const S3Request& request, const Metadata
   const auto is_replaced = [&](const std::string& name) {
     if (is_setting_name(name, kAclName)) return !request.get_header(kAclName).empty();
     if (is_setting_name(name, kTaggingName)) return *replaces_tags;
+    // As in S3, a copy inherits neither.
+    if (name == kStorageClassName || name == kRedirectLocationName) return true;
     return *replaces_metadata || name.starts_with(kChecksumPrefix);
   };
   Metadata metadata;
@@ -109,8 +111,10 @@ Task<HttpResponse> describe_copy(const S3Request& request, PayloadDigests digest
 // Keeps the chunks of the object.
 ResponseTask copy_onto_itself(const S3Request& request, FencedCommit& commit, CopySource& source,
                               PutOptions options) {
+  const FieldList& headers = request.http.headers;
   if (request.get_header("x-amz-metadata-directive") != "REPLACE" &&
-      !request.http.headers.contains("x-amz-checksum-algorithm")) {
+      !headers.contains("x-amz-checksum-algorithm") && !headers.contains(kStorageClassName) &&
+      !headers.contains(kRedirectLocationName)) {
     co_return make_http_error(kInvalidRequest,
                               "a copy onto itself needs x-amz-metadata-directive: REPLACE");
   }

@@ -57,11 +57,6 @@ S3Result<Metadata> parse_object_settings(const S3Request& request) {
   const auto is_public = parse_public_access(request);
   RECKON_RETURN_IF_ERROR(is_public);
   if (*is_public == true) RECKON_RETURN_IF_ERROR(check_bucket_is_public(request));
-  const std::string_view storage_class = request.get_header("x-amz-storage-class");
-  if (!storage_class.empty() && storage_class != "STANDARD") {
-    return make_http_error(kNotImplemented, "the storage class {:?} is not supported",
-                           storage_class);
-  }
   S3Result<Metadata> metadata = parse_metadata(request.http.headers);
   if (metadata) remove_computed_md5(*metadata);
   if (metadata && *is_public == false) mark_object_private(*metadata);

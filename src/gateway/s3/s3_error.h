@@ -27,6 +27,7 @@ inline constexpr HttpErrorCode kInvalidPart{"InvalidPart", 400};
 inline constexpr HttpErrorCode kInvalidPartNumber{"InvalidPartNumber", 416};
 inline constexpr HttpErrorCode kInvalidPartOrder{"InvalidPartOrder", 400};
 inline constexpr HttpErrorCode kInvalidRange{"InvalidRange", 416};
+inline constexpr HttpErrorCode kInvalidStorageClass{"InvalidStorageClass", 400};
 inline constexpr HttpErrorCode kInvalidTag{"InvalidTag", 400};
 inline constexpr HttpErrorCode kInvalidToken{"InvalidToken", 400};
 inline constexpr HttpErrorCode kKeyTooLongError{"KeyTooLongError", 400};

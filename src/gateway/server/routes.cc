@@ -14,9 +14,11 @@ const Patterns kCheckedHeaders{"x-amz-*", "if-*", "content-range"};
 const Patterns kCommonHeaders{
     "x-amz-date", "x-amz-content-sha256", "x-amz-user-agent",    "x-amz-api-version",
     "x-amz-te",   "x-amz-cf-id",          "x-amz-request-payer", "x-amz-expected-bucket-owner"};
-// These describe a response. s3cmd repeats them in a copy.
-const Patterns kResponseHeaders{"x-amz-tagging-count", "x-amz-missing-meta", "x-amz-mp-parts-count",
-                                "x-amz-expiration", "x-amz-request-id"};
+// These describe a response, or the object at another store. Migration tools repeat them.
+const Patterns kResponseHeaders{
+    "x-amz-tagging-count", "x-amz-missing-meta",       "x-amz-mp-parts-count",
+    "x-amz-expiration",    "x-amz-request-id",         "x-amz-id-2",
+    "x-amz-version-id",    "x-amz-replication-status", "x-amz-restore"};
 const Patterns kCommonParameters{"x-id", "X-Amz-*", "x-amz-*"};
 
 // A read accepts any other parameter, because CDNs and players add their own.
@@ -26,7 +28,8 @@ const Patterns kUnsupportedReadParameters{"acl",     "annotation", "attributes",
 
 const Patterns kReadHeaders{"if-*", "x-amz-checksum-mode"};
 const Patterns kWriteConditions{"if-match", "if-none-match"};
-const Patterns kSettings{"x-amz-meta-*", "x-amz-acl", "x-amz-storage-class", "x-amz-tagging"};
+const Patterns kSettings{"x-amz-meta-*", "x-amz-acl", "x-amz-storage-class", "x-amz-tagging",
+                         "x-amz-website-redirect-location"};
 const Patterns kChecksums{
     "x-amz-checksum-crc32", "x-amz-checksum-crc32c",        "x-amz-checksum-crc64nvme",
     "x-amz-checksum-sha1",  "x-amz-checksum-sha256",        "x-amz-sdk-checksum-algorithm",
@@ -66,9 +69,9 @@ const std::vector<Route> kRoutes{
           {"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-checksum-algorithm",
            "x-amz-object-annotation-directive"}}},
     {"PutObject", "PUT", Object, {}, handle_put_object, Write,
-     {}, {kChecksums, kSettings, kWriteConditions}},
+     {}, {kChecksums, kSettings, kWriteConditions, kResponseHeaders}},
     {"CreateMultipartUpload", "POST", Object, {"uploads"}, handle_create_upload, Write,
-     {}, {kSettings, {"x-amz-checksum-algorithm", "x-amz-checksum-type"}}},
+     {}, {kSettings, kResponseHeaders, {"x-amz-checksum-algorithm", "x-amz-checksum-type"}}},
     {"CompleteMultipartUpload", "POST", Object, {"uploadId"}, handle_complete_upload, Write,
      {}, {kWriteConditions, kChecksums, {"x-amz-checksum-type", "x-amz-mp-object-size"}}},
     {"AbortMultipartUpload", "DELETE", Object, {"uploadId"}, handle_abort_upload, Write},

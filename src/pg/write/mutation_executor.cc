@@ -1,6 +1,7 @@
 #include "pg/write/mutation_executor.h"
 
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 #include "pg/holders/holder_client.h"
 #include "pg/holders/request_row_client.h"
 #include "pg/write/write_times.h"
@@ -194,6 +195,10 @@ void MutationExecutor::append_mutation(Submission submission, MutationResult res
   const std::string key = finished_intent_id ? mutation.object.key : "";
   if (result.outcome == MutationOutcome::Applied) {
     set_write_times(context_, initial_end_, submission);
+    const bool is_listed =
+        is_object_write(mutation) && node_.map->get_feature_level() >= kRelease05FeatureLevel;
+    mutation.object.info.storage_class =
+        is_listed ? find_storage_class(mutation.object.metadata) : "";
   } else {
     mutation.object = {std::move(mutation.object.key),
                        {.modified_time = node_.scheduler.get_wall_time()}};
