@@ -30,7 +30,7 @@ the load average at 32 to 35, so the figures are only indicative. No request fai
 | `put` | 21,600 | | 10.8 / 28.7 |
 | `video` | 105,000 | 0.71 / 8.6 | 11.5 / 39.9 |
 
-[docs/performance.md](../docs/performance.md#against-the-baseline-commit) compares this commit with the
+[early-performance.md](early-performance.md#against-the-baseline-commit) compares this commit with the
 current one on an idle machine. Use those figures, not the table above.
 [data-path.md](data-path.md) explains the gains.
 
@@ -104,7 +104,7 @@ Median ops/s, with the range. No request failed, and no reply was wrong.
   fell from run to run, which favors b01a242, the second of each pair.
 - The load generator limits both `get` workloads. Its CPU time per operation times the rate is 3.4 to
   4.0 cores for its 4 threads at 4 KiB, and 0.87 to 0.99 for its one thread at 1 MiB. These rows
-  would not reveal a moderate loss in the nodes, and are not comparable with `docs/performance.md`.
+  would not reveal a moderate loss in the nodes, and are not comparable with `early-performance.md`.
 
 Every run follows, in order of execution within each workload. CPU steal is from `/proc/stat`, and
 includes the preload.

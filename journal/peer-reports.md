@@ -22,7 +22,7 @@ It discards any exchange that overlaps a stall of the node's own event loop, or 
 peer's liveness. Without the second rule, a timeout from a killed process is charged to its
 successor. Reports are part of each heartbeat and lapse after 1 s, so none has to be withdrawn.
 
-The thresholds come from reasoning and unit tests; docs/scale.md has one run each with a slow disk
+The thresholds come from reasoning and unit tests; early-scale.md has one run each with a slow disk
 and a lossy link. overload.md records the false reports that were seen, and their cause.
 
 ## False reports on a noisy network

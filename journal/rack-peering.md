@@ -1,6 +1,6 @@
 # A whole rack peers at once, with damping on and off
 
-Single runs of `benchmarks/scale/run.sh flap` on a quiet 32-core machine; docs/scale.md has the table.
+Single runs of `benchmarks/scale/run.sh flap` on a quiet 32-core machine; early-scale.md has the table.
 
 ## Problem
 

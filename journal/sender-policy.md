@@ -26,7 +26,7 @@ if a later request had a prompt reply, an earlier late one is no evidence of a q
 | 200 clients share a core that allows 1,000 ops/s | 4.67 | 1.11 | 340 and 880 ops/s in the last 15 s |
 
 Two further runs of the old code had 3.03 (1,500 quiet clients, 24 nodes) and 1.47 (only puts), at
-offered rates other than those of [today's scenarios](../docs/scale.md), which have 1.05 and 1.06.
+offered rates other than those of [today's scenarios](early-scale.md), which have 1.05 and 1.06.
 
 What failed on the way:
 

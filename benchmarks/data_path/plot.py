@@ -1,4 +1,4 @@
-"""Draws the figures of docs/performance.md from the CSV files in `results`."""
+"""Draws the figures of journal/early-performance.md from the CSV files in `results`."""
 
 import csv
 from itertools import takewhile
@@ -8,7 +8,7 @@ from statistics import median
 from matplotlib.figure import Figure
 
 RESULTS_DIRECTORY = Path(__file__).with_name("results")
-OUTPUT_DIRECTORY = Path(__file__).parents[2] / "docs/images"
+OUTPUT_DIRECTORY = Path(__file__).parents[2] / "journal/images"
 
 # The title, load and column of each panel.
 COMPARISON_PANELS = [
