@@ -7,10 +7,6 @@
 namespace reckon {
 namespace {
 
-std::string get_failure_domain_name(FailureDomain domain) {
-  return domain == FailureDomain::Rack ? "rack" : "host";
-}
-
 const char* get_pool_state_name(const PoolInfo& pool) {
   if (pool.phase != PoolPhase::Active) return "deleting";
   return pool.has_reached_quota ? "full" : "active";
@@ -21,14 +17,15 @@ const char* get_pool_state_name(const PoolInfo& pool) {
 double decode_weight(uint32_t weight) { return std::round(1e4 * weight / kUnitWeight) / 1e4; }
 
 std::string format_liveness(NodeLiveness liveness) {
-  return fmt::format("{}, {}{}", liveness.is_up ? "up" : "down", liveness.is_in ? "in" : "out",
-                     liveness.is_lost ? ", lost" : "");
+  return fmt::format("{}, {}{}{}", liveness.is_up ? "up" : "down", liveness.is_in ? "in" : "out",
+                     liveness.is_lost ? ", lost" : "", liveness.is_slow ? ", slow" : "");
 }
 
 Json make_node_json(const ClusterMap& map, const NodeInfo& node) {
   const NodeLiveness liveness = map.get_liveness(node.id);
   return {{"id", node.id.value},
           {"address", node.address},
+          {"zone", node.zone.empty() ? Json() : Json(node.zone)},
           {"rack", node.rack},
           {"host", node.host},
           {"weight", decode_weight(node.weight)},
@@ -37,7 +34,8 @@ Json make_node_json(const ClusterMap& map, const NodeInfo& node) {
           {"boot_id", liveness.boot_id.value},
           {"up", liveness.is_up},
           {"in", liveness.is_in},
-          {"lost", liveness.is_lost}};
+          {"lost", liveness.is_lost},
+          {"slow", liveness.is_slow}};
 }
 
 Json make_usage_json(const NodeUsage& usage) {
@@ -53,7 +51,7 @@ Json make_pool_json(const PoolInfo& pool) {
           {"name", pool.name},
           {"pg_count", pool.pg_count},
           {"replica_count", pool.replica_count},
-          {"failure_domain", get_failure_domain_name(pool.failure_domain)},
+          {"failure_domain", format_failure_domain(pool.failure_domain)},
           {"protected", pool.is_protected},
           {"quota_bytes", pool.quota_bytes > 0 ? Json(pool.quota_bytes) : Json()},
           {"state", get_pool_state_name(pool)}};
@@ -71,7 +69,8 @@ std::vector<TableRow> make_pool_table(std::span<const PoolInfo> pools) {
   for (const PoolInfo& pool : pools) {
     rows.push_back({pool.name, fmt::to_string(pool.id.value), fmt::to_string(pool.pg_count),
                     fmt::to_string(pool.replica_count),
-                    get_failure_domain_name(pool.failure_domain), pool.is_protected ? "on" : "off",
+                    std::string(format_failure_domain(pool.failure_domain)),
+                    pool.is_protected ? "on" : "off",
                     pool.quota_bytes > 0 ? format_approximate_size(pool.quota_bytes) : "-",
                     get_pool_state_name(pool)});
   }

@@ -49,6 +49,16 @@ Json make_status_json(const NodeListing& listing, NodeId id) {
   json["latency_ms"] = {{"queue", latencies.queue_delay / 1.0ms},
                         {"heartbeat", latencies.round_trip_time / 1.0ms},
                         {"disk_write", latencies.write_latency / 1.0ms}};
+  json["cpu_percent"] = nullptr;
+  if (const std::optional<CpuReport>& cpu = status.report.cpu) {
+    json["cpu_percent"] = {{"stalled", cpu->stalled_percent}, {"busy", cpu->busy_percent}};
+  }
+  json["last_slow"] = nullptr;
+  if (const std::optional<SlowEvent>& event = status.last_slow_event) {
+    json["last_slow"] = {{"epoch", event->epoch.value},
+                         {"reason", describe_slow_reason(event->reason)},
+                         {"recurrence_count", event->recurrence_count}};
+  }
   json["last_down"] = nullptr;
   if (const std::optional<DownEvent>& event = status.last_down_event) {
     json["last_down"] = {{"epoch", event->epoch.value},
@@ -106,6 +116,10 @@ void print_node_details(const NodeListing& listing, NodeId id) {
                      report.latencies.queue_delay / 1.0ms, report.latencies.round_trip_time / 1.0ms,
                      report.latencies.write_latency / 1.0ms)});
   }
+  if (report.cpu) {
+    rows.push_back({"event loop", fmt::format("{}% busy, {}% stalled", report.cpu->busy_percent,
+                                              report.cpu->stalled_percent)});
+  }
   for (const auto& [peer, fault] : report.link_faults) {
     rows.push_back(
         {"broken link", fmt::format("to node {} ({})", peer, describe_link_fault(fault))});
@@ -116,6 +130,10 @@ void print_node_details(const NodeListing& listing, NodeId id) {
   if (const std::optional<DownEvent>& event = status.last_down_event) {
     rows.push_back({"last marked down", fmt::format("epoch {}: {}", event->epoch,
                                                     describe_down_reason(event->reason))});
+  }
+  if (const std::optional<SlowEvent>& event = status.last_slow_event) {
+    rows.push_back({"last marked slow", fmt::format("epoch {}: {}", event->epoch,
+                                                    describe_slow_reason(event->reason))});
   }
   print_table(rows);
 }

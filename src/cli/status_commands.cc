@@ -101,6 +101,7 @@ Json make_report_json(const StatusReport& report) {
             {"leader", make_null_without_quorum(status.leader.value)}}},
           {"nodes", report.nodes.make_json()},
           {"zones", zones},
+          {"slow_node_count", report.nodes.slow_count},
           {"pool_count", report.pool_count},
           {"pgs", make_null_without_quorum(make_pg_summary_json(status.pgs))},
           {"usage", make_null_without_quorum(make_usage_json(status.usage))},

@@ -8,6 +8,7 @@ void NodeCounts::add_node(NodeLiveness liveness) {
   ++total_count;
   up_count += liveness.is_up;
   in_count += liveness.is_in;
+  slow_count += liveness.is_slow;
 }
 
 Json NodeCounts::make_json() const {
@@ -15,7 +16,8 @@ Json NodeCounts::make_json() const {
 }
 
 std::string NodeCounts::format_text() const {
-  return fmt::format("{} of {} up, {} in", up_count, total_count, in_count);
+  return fmt::format("{} of {} up, {} in{}", up_count, total_count, in_count,
+                     slow_count > 0 ? fmt::format(", {} slow", slow_count) : "");
 }
 
 std::map<std::string, NodeCounts> count_nodes_by_zone(const ClusterMap& map) {

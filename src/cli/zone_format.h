@@ -14,6 +14,7 @@ struct NodeCounts {
   size_t total_count = 0;
   size_t up_count = 0;
   size_t in_count = 0;
+  size_t slow_count = 0;
 
   void add_node(NodeLiveness liveness);
   Json make_json() const;

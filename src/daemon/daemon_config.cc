@@ -102,6 +102,17 @@ void read_failure_detector_options(ConfigReader& reader, Duration lease_duration
   read_positive(reader, "monitor.max_hold_down", options.max_hold_down);
 }
 
+void read_slow_node_options(ConfigReader& reader, SlowNodeOptions& options) {
+  reader.read("monitor.max_slow_node_percent", options.max_percent);
+  if (options.max_percent > 50)
+    reader.reject("monitor.max_slow_node_percent", "must be at most 50");
+  read_positive(reader, "monitor.initial_slow_period", options.initial_period);
+  if (options.initial_period > options.max_period) {
+    reader.reject("monitor.initial_slow_period",
+                  fmt::format("must be at most {}m", options.max_period / 1min));
+  }
+}
+
 gateway::GatewayOptions read_gateway_options(ConfigReader& reader) {
   constexpr uint32_t kMaxDefaultThreadCount = 16;
   gateway::GatewayOptions options{
@@ -167,6 +178,7 @@ Result<MonitorConfig> load_monitor_config(const std::string& path,
   MonitorOptions& options = config.monitor;
   reader->read("cluster_id", options.cluster_id.value);
   read_failure_detector_options(*reader, options.lease_duration, options.failure_detector);
+  read_slow_node_options(*reader, options.slow_nodes);
   RECKON_RETURN_IF_ERROR(reader->finish());
 
   options.monitors = assign_monitor_ids(config.daemon.connection.monitor_addresses);

@@ -14,10 +14,14 @@ Result<void> check_monitor_health(const Monitor& monitor) {
 
 void add_node_counts(MetricSet& metrics, const ClusterMap& map) {
   std::map<std::string, size_t> counts = {{"up", 0}, {"down", 0}, {"out", 0}};
+  size_t slow_count = 0;
   for (const NodeInfo& node : map.get_nodes()) {
     const NodeLiveness liveness = map.get_liveness(node.id);
+    slow_count += liveness.is_slow;
     ++counts[!liveness.is_in ? "out" : liveness.is_up ? "up" : "down"];
   }
+  metrics.add_gauge("reckon_cluster_slow_nodes",
+                    "Nodes that are up, but in no replica set because they are slow.", slow_count);
   for (const auto& [state, count] : counts) {
     metrics.add_gauge("reckon_cluster_nodes", "Storage nodes, by state.", count,
                       {{"state", state}});
@@ -72,6 +76,7 @@ Result<void> run_monitor_daemon(const DaemonArguments& arguments) {
   RECKON_RETURN_IF_ERROR(mount_point);
   MonitorOptions options = config->monitor;
   options.mount_point = *mount_point;
+  options.zone = arguments.zone.value_or("");
 
   const auto runtime = DaemonRuntime::open("monitor", arguments, config->daemon);
   RECKON_RETURN_IF_ERROR(runtime);

@@ -13,7 +13,9 @@ namespace {
 size_t count_eligible_hosts(const ClusterMap& map, Eligibility eligibility) {
   std::set<std::pair<std::string_view, std::string_view>> hosts;
   for (const NodeInfo& node : map.get_nodes()) {
-    if (node.weight > 0 && map.is_eligible(node.id, eligibility))
+    // A slow node returns as soon as a pool needs it.
+    if (node.weight > 0 &&
+        (map.is_eligible(node.id, eligibility) || map.get_liveness(node.id).is_slow))
       hosts.emplace(node.rack, node.host);
   }
   return hosts.size();

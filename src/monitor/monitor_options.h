@@ -8,6 +8,16 @@
 
 namespace reckon {
 
+struct SlowNodeOptions {
+  // The share of the nodes, but at least one, that may be slow for SlowReason::CpuStalls. With 0,
+  // no node is marked slow for that reason.
+  uint32_t max_percent = 20;
+  // A slow node returns after showing no symptom for this long. The period doubles with each
+  // recurrence, because a node without load may show none.
+  Duration initial_period = 30s;
+  Duration max_period = 32min;
+};
+
 struct FailureDetectorOptions {
   // How often the leader evaluates the nodes.
   Duration tick_interval = 20ms;
@@ -81,6 +91,7 @@ struct MonitorOptions {
   Duration statistics_interval = 10s;
 
   FailureDetectorOptions failure_detector;
+  SlowNodeOptions slow_nodes;
   MapHistoryOptions map_history;
   // The monitor sets `id` and `seed_members`.
   paxos::Options paxos;

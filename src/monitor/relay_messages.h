@@ -28,6 +28,8 @@ struct RelayRequest {
     std::optional<ClusterTime> expiry_time;
     // The relaying monitor passes on `lease` only with keys of at least this version.
     uint64_t access_key_version = 0;
+    // Feature level 5. The processes that get the epoch of `lease`, with a duration of 0.
+    std::map<NodeId, BootId> confirmed_processes;
   };
 
   ClusterTime cluster_time;

@@ -49,8 +49,8 @@ void SelfTest::record_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime
   round_trip_time_ = now - send_time;
 }
 
-void SelfTest::set_node_state(bool is_up) {
-  if (is_up) {
+void SelfTest::set_node_state(NodeLiveness liveness) {
+  if (liveness.is_up && !liveness.is_slow) {
     tasks_.cancel_all();
   } else if (tasks_.get_task_count() == 0) {
     tasks_.spawn(run_test_writes());

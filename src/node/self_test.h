@@ -10,8 +10,8 @@
 namespace reckon {
 
 // Measures this node's event loop, network and disk. The monitors compare the results of all nodes.
-// A node that is down gets no requests, so without this they could only test it by marking it up.
-// See journal/degraded-nodes.md.
+// A node that is down or slow gets no writes, so without this they could only test it by its
+// return. See journal/degraded-nodes.md.
 class SelfTest {
  public:
   SelfTest(const NodeOptions& options, Scheduler& scheduler, const Transport& transport,
@@ -23,8 +23,8 @@ class SelfTest {
   NodeLatencies measure_latencies(Duration log_write_delay);
   void record_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time);
 
-  // A node makes test writes only while it is down.
-  void set_node_state(bool is_up);
+  // A node makes test writes only while it is down or slow.
+  void set_node_state(NodeLiveness liveness);
 
  private:
   Duration compute_median(Duration NodeLatencies::* field) const;

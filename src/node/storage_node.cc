@@ -103,6 +103,11 @@ HeartbeatRequest StorageNode::build_heartbeat() {
                     .link_faults = links_.list_faults(),
                     .has_quarantine = options_.has_quarantine};
   if (pg_host_) {
+    const ClientStatistics& statistics = clients_.get_statistics();
+    const uint64_t traffic_count = statistics.reads.data_bytes + statistics.mutations.data_bytes +
+                                   pg_host_->get_context().received_entry_count;
+    report.cpu =
+        stall_meter_.build_report(traffic_count, get_map()->get_liveness(options_.node_id).is_slow);
     report.peering_pgs = pg_host_->list_peering_pgs();
     report.damage = pg_host_->get_damage_report();
     clients_.sample_request_stages();
@@ -208,7 +213,7 @@ void StorageNode::handle_map(const MapPointer& map) {
   monitors_.update_addresses(*map);
   links_.advance_map(map);
   peer_health_.advance_map(map, scheduler_.get_time());
-  self_test_.set_node_state(map->get_liveness(options_.node_id).is_up);
+  self_test_.set_node_state(map->get_liveness(options_.node_id));
   if (pg_host_) {
     close_stalled_connections(*pg_host_->get_context().map, *map);
   } else {

@@ -8,6 +8,7 @@
 #include "node/lease_tracker.h"
 #include "node/request_floor_tracker.h"
 #include "node/self_test.h"
+#include "node/stall_meter.h"
 #include "node/store_reporter.h"
 #include "pg/collection/chunk_collector.h"
 #include "pg/collection/dispute_service.h"
@@ -110,6 +111,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   MapFile map_file_{scheduler_, file_system_};
   StoreReporter store_reporter_{options_, scheduler_, messenger_, store_, witness_, map_file_};
   SelfTest self_test_;
+  StallMeter stall_meter_{scheduler_};
   MonitorClient monitors_;
   MapFollower maps_;
   HeartbeatSender heartbeats_;

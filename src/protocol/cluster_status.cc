@@ -50,6 +50,16 @@ std::string_view describe_down_reason(DownReason reason) {
   return "unknown";
 }
 
+std::string_view describe_slow_reason(SlowReason reason) {
+  switch (reason) {
+    case SlowReason::CpuStalls:
+      return "frequent waits for a CPU";
+    case SlowReason::PeerReports:
+      return "slow replies to peers";
+  }
+  return "unknown";
+}
+
 std::string_view describe_link_fault(LinkFault fault) {
   switch (fault) {
     case LinkFault::RelayedByNode:

@@ -20,7 +20,8 @@ enum class Health : uint8_t {
 
 // A pg has the last state that applies to it.
 enum class PgState : uint8_t {
-  // Active with its current replica set, whose members hold all its data.
+  // Active with its current replica set, whose members hold all its data. A slow node may hold the
+  // history in place of its substitute.
   Healthy = 0,
   // All its data has R copies on nodes that are up, but some must still move to the members.
   Recovering = 1,
@@ -46,11 +47,14 @@ enum class DownReason : uint8_t {
   Isolated = 5,
 };
 
+enum class SlowReason : uint8_t { CpuStalls = 0, PeerReports = 1 };
+
 // These return snake_case names, such as "read_only".
 std::string_view get_health_name(Health health);
 std::string_view get_pg_state_name(PgState state);
 
 std::string_view describe_down_reason(DownReason reason);
+std::string_view describe_slow_reason(SlowReason reason);
 std::string_view describe_link_fault(LinkFault fault);
 
 // Returns text such as "node 3" or "nodes 1, 4, 7", abbreviated if `node_ids` is long.
@@ -60,6 +64,14 @@ struct DownEvent {
   static constexpr size_t kVersion1FieldCount = 2;
   Epoch epoch;
   DownReason reason = DownReason::ProcessExited;
+};
+
+struct SlowEvent {
+  // The epoch that marked the node slow.
+  Epoch epoch;
+  SlowReason reason = SlowReason::CpuStalls;
+  // How often in a row the node was marked slow again soon after its return.
+  uint32_t recurrence_count = 0;
 };
 
 struct PgSummary {
@@ -117,6 +129,7 @@ struct NodeStatus {
   uint64_t held_pg_count = 0;
   // Those for which a former store of the node may have the last copy of some data.
   uint64_t former_store_pg_count = 0;
+  std::optional<SlowEvent> last_slow_event;
 };
 
 }  // namespace reckon

@@ -26,7 +26,8 @@ inline Duration compute_timeout_extension(Duration link_delay) {
 
 // Returns 0 if `values` is empty. An outlier is in the upper half, so the lower median is a median
 // of the other values.
-inline Duration compute_lower_median(std::vector<Duration> values) {
+template <typename Value>
+Value compute_lower_median(std::vector<Value> values) {
   if (values.empty()) return {};
   const auto median = values.begin() + (std::ssize(values) - 1) / 2;
   std::ranges::nth_element(values, median);

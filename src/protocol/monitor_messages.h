@@ -106,6 +106,15 @@ struct NodeLatencies {
   Duration estimate_append_latency() const { return round_trip_time + 2 * write_latency; }
 };
 
+// Recent shares of the time of a node's event loop. See StallMeter.
+struct CpuReport {
+  // The loop had work, but did not run.
+  uint32_t stalled_percent = 0;
+  uint32_t busy_percent = 0;
+  // The node has recently read or written objects for clients.
+  bool has_traffic = false;
+};
+
 inline constexpr Duration kMaxLeaderContactAge = 500ms;
 
 // What a node observes at the time of a heartbeat. Each replaces the previous one.
@@ -130,6 +139,8 @@ struct NodeReport {
   bool lacks_leader_contact = false;
   // The data directory has a quarantined store or log.
   bool has_quarantine = false;
+  // Absent from release 0.4.
+  std::optional<CpuReport> cpu;
 };
 
 struct AccessKeySet {
@@ -167,7 +178,8 @@ struct HeartbeatReply {
   // Every epoch after the request's, or a full map.
   MapUpdate map_update;
   ClusterTime cluster_time;
-  // Absent without a quorum, and for a node that is down or suspected.
+  // Absent without a quorum, and for a node that is down or suspected. Its duration is 0 for a node
+  // that is slow, or about to be marked so.
   std::optional<ReadLease> lease;
   // Present if newer than the request's `access_key_version`, unless `access_key_delta` is.
   std::optional<AccessKeySet> access_keys;

@@ -5,7 +5,7 @@
 
 namespace reckon {
 
-// A node that answers much later than the others, usually because its machine is overloaded.
+// A member that answers much later than the others, because its link is congested.
 struct SlowNode {
   static constexpr uint32_t kWholeShare = 128;
 

@@ -115,6 +115,26 @@ void add_waiting_substitutes(std::set<NodeId>& node_ids, const ClusterMap& map,
   }
 }
 
+// These leave the health ok, because a large cluster may always have some.
+std::vector<std::string> list_slow_node_warnings(const ReplicatedState& state,
+                                                 const ClusterMap& map) {
+  std::map<SlowReason, std::set<NodeId>> nodes_by_reason;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (!map.get_liveness(node.id).is_slow) continue;
+    const SlowEvent event = state.get_node_record(node.id).last_slow_event.value_or(SlowEvent{});
+    nodes_by_reason[event.reason].insert(node.id);
+  }
+  std::vector<std::string> warnings;
+  warnings.reserve(nodes_by_reason.size());
+  for (const auto& [reason, node_ids] : nodes_by_reason) {
+    warnings.push_back(
+        fmt::format("{} {} slow and in no replica set ({}); if that lasts, repair or drain {}",
+                    format_node_ids(node_ids), node_ids.size() == 1 ? "is" : "are",
+                    describe_slow_reason(reason), node_ids.size() == 1 ? "it" : "them"));
+  }
+  return warnings;
+}
+
 // These leave the health ok, but do not end by themselves.
 std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const ClusterMap& map) {
   std::set<NodeId> dead_nodes;
@@ -210,6 +230,8 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
   if (status.pgs.get_unavailable_count() == 0) {
     status.health = status.warnings.empty() ? Health::Ok : Health::Degraded;
   }
+  std::ranges::copy(list_slow_node_warnings(context_.state, *map),
+                    std::back_inserter(status.warnings));
   std::ranges::copy(list_operator_tasks(context_.state, *map), std::back_inserter(status.warnings));
   co_return status;
 }
@@ -252,7 +274,8 @@ Task<Result<ListNodesRequest::Reply>> StatusService::list_nodes(MonotonicTime ar
               .is_held_down = liveness_.get_held_down_nodes().contains(node.id),
               .last_down_event = record.last_down_event,
               .held_pg_count = held_pg_counts[node.store_id] + former_store_pg_counts[node.id],
-              .former_store_pg_count = former_store_pg_counts[node.id]};
+              .former_store_pg_count = former_store_pg_counts[node.id],
+              .last_slow_event = record.last_slow_event};
     if (const auto* heartbeat = liveness_.get_detector().find_heartbeat(node.id)) {
       status.applied_epoch = heartbeat->applied_epoch;
       status.report = heartbeat->report;
@@ -270,6 +293,12 @@ Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& re
   const FailureDetector& detector = liveness_.get_detector();
   const CopySurvey survey = co_await survey_copies(context_, request.node_ids);
   MapEditor editor(survey.map);
+  // A slow node returns as soon as a pool needs it.
+  for (const NodeInfo& node : survey.map->get_nodes()) {
+    NodeLiveness liveness = editor.get_liveness(node.id);
+    liveness.is_slow = false;
+    RECKON_CO_RETURN_IF_ERROR(editor.set_liveness(node.id, liveness));
+  }
   for (const NodeId id : request.node_ids) {
     NodeLiveness liveness = editor.get_liveness(id);
     liveness.is_up = false;

@@ -1,6 +1,7 @@
 #include "monitor/liveness/failure_detector.h"
 
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 #include "monitor/liveness/isolated_nodes.h"
 #include "monitor/pg_records/pg_health.h"
 #include "rpc/call_router.h"
@@ -11,6 +12,8 @@ namespace {
 constexpr int kOverloadTimeoutFactor = 4;
 // For widespread silence with no other sign of overload. It leaves 3.6 s of the bound of P9.
 constexpr int kSilenceTimeoutFactor = 2;
+// A slow node is in no replica set, so its silence delays no write.
+constexpr int kSlowNodeTimeoutFactor = 3;
 // Hosts pause independently, so the simultaneous silence of this many has a common cause.
 constexpr size_t kMinSilentHostCount = 3;
 // The share of the nodes, beyond one rack, whose symptoms indicate overload. It is lower for
@@ -75,6 +78,7 @@ void FailureDetector::ignore_reports(NodeId id, Duration duration) {
   Observation& observation = get_observation(id);
   observation.reports_ignored_until = now_ + duration;
   observation.reported_fault.reset();
+  observation.is_reported_slow = false;
   observation.isolated_since.reset();
   observation.is_isolation_confirmed = false;
 }
@@ -91,6 +95,10 @@ std::vector<std::pair<NodeId, DownReason>> FailureDetector::list_suspicions() co
     if (const auto reason = observation.get_suspicion()) suspicions.emplace_back(id, *reason);
   }
   return suspicions;
+}
+
+bool FailureDetector::is_reported_slow(NodeId id) const {
+  return observations_.at(id).is_reported_slow;
 }
 
 const FailureDetector::Heartbeat* FailureDetector::find_heartbeat(NodeId id) const {
@@ -145,7 +153,8 @@ void FailureDetector::compute_median_latencies(const ClusterMap& map) {
   std::vector<Duration> append_latencies;
   std::vector<Duration> write_latencies;
   for (const auto& [id, observation] : observations_) {
-    if (!observation.heartbeat || !map.get_liveness(id).is_up) continue;
+    const NodeLiveness liveness = map.get_liveness(id);
+    if (!observation.heartbeat || !liveness.is_up || liveness.is_slow) continue;
     queue_delays.push_back(observation.get_queue_delay());
     append_latencies.push_back(observation.heartbeat->report.latencies.estimate_append_latency());
     write_latencies.push_back(observation.heartbeat->report.latencies.write_latency);
@@ -216,6 +225,8 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
   for (const NodeInfo& node : map.get_nodes()) {
     Observation& observation = get_observation(node.id);
     if (observation.process_fault) continue;
+    // A slow node's late heartbeats are no sign of overload.
+    if (map.get_liveness(node.id).is_slow) continue;
     if (is_late(observation)) observation.late_until = now_ + options_.overload_duration;
     if (now_ < observation.late_until && map.get_liveness(node.id).is_up) {
       late_nodes.insert(node.id);
@@ -237,8 +248,10 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
     timeout_factor = is_fault_likely ? kSilenceTimeoutFactor : kOverloadTimeoutFactor;
   }
   for (auto& [id, observation] : observations_) {
+    const int factor =
+        std::max(timeout_factor, map.get_liveness(id).is_slow ? kSlowNodeTimeoutFactor : 1);
     // Single iterations of a busy event loop take several times its median delay.
-    const Duration timeout = std::min(options_.heartbeat_timeout * timeout_factor +
+    const Duration timeout = std::min(options_.heartbeat_timeout * factor +
                                           kSlowLatencyFactor * observation.get_queue_delay(),
                                       options_.heartbeat_timeout * kOverloadTimeoutFactor) +
                              observation.get_timeout_extension();
@@ -257,7 +270,7 @@ void FailureDetector::detect_silent_rack(const ClusterMap& map, Duration timeout
   std::map<std::string_view, std::vector<Observation*>> observations_by_rack;
   for (auto& [id, observation] : observations_) {
     // A burst that fills the link of one rack delays heartbeats in the other racks too.
-    if (now_ < observation.delayed_until) silent_nodes.insert(id);
+    if (now_ < observation.delayed_until && !map.get_liveness(id).is_slow) silent_nodes.insert(id);
     if (observation.process_fault || now_ - observation.heartbeat_time <= min_silence) continue;
     silent_nodes.insert(id);
     observations_by_rack[map.find_node(id)->rack].push_back(&observation);
@@ -294,16 +307,16 @@ void FailureDetector::evaluate_reports(const ClusterMap& map, bool are_heartbeat
   std::map<NodeId, FaultyNode> suspected;
   if (!are_heartbeats_late) suspected = find_suspected_nodes(map);
   if (!suspected.empty() && !can_exclude_nodes(map, suspected)) suspected.clear();
-  exempt_needed_nodes(map, suspected);
 
   for (auto& [id, observation] : observations_) {
     if (suspected.contains(id)) continue;
     observation.suspected_since.reset();
+    observation.is_reported_slow = false;
     if (observation.reported_fault && map.get_liveness(id).is_up) {
       observation.reported_fault.reset();
     }
   }
-  for (const auto& [id, node] : suspected) record_suspected_fault(node);
+  for (const auto& [id, node] : suspected) record_suspected_fault(map, node);
 }
 
 std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const ClusterMap& map) const {
@@ -330,7 +343,9 @@ std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const Cluster
         reports.push_back({reporter, peer});
       }
     };
-    std::ranges::for_each(report.failing_peers, add_report);
+    for (const NodeId peer : report.failing_peers) {
+      if (!map.get_liveness(id).is_slow && !map.get_liveness(peer).is_slow) add_report(peer);
+    }
     for (const auto& [peer, fault] : report.link_faults) {
       if (is_monitor_missing_ && fault == LinkFault::RelayedByMonitor) continue;
       if (is_failing_link(fault)) add_report(peer);
@@ -346,36 +361,13 @@ std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const Cluster
   return suspected;
 }
 
-void FailureDetector::exempt_needed_nodes(const ClusterMap& map,
-                                          std::map<NodeId, FaultyNode>& suspected) {
-  std::set<NodeId> recent_nodes;
-  for (const auto& [id, observation] : observations_) {
-    if (!observation.process_fault && now_ < observation.recently_suspected_until) {
-      recent_nodes.insert(id);
-    }
-  }
-  widespread_suspects_.clear();
-  if (now_ < reports_suppressed_until_ ||
-      !is_widespread(map, recent_nodes, kWidespreadReportPercent)) {
-    dispensable_nodes_.clear();
-    return;
-  }
-  for (const NodeId id : recent_nodes) {
-    if (map.get_liveness(id).is_up) widespread_suspects_.insert(id);
-  }
-  std::erase_if(dispensable_nodes_, [&](NodeId id) { return !map.get_liveness(id).is_up; });
-  // A pg that needs a stalled disk has nothing to lose.
-  std::erase_if(suspected, [&](const auto& entry) {
-    return !dispensable_nodes_.contains(entry.first) &&
-           !observations_.at(entry.first).heartbeat->report.is_disk_stalled;
-  });
-}
-
 bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
                                         const std::map<NodeId, FaultyNode>& suspected) {
   // Overload makes a few nodes suspect at a time, so recently suspected nodes count too, as do
   // those that are already down because of reports. Overload slows all disks alike, so it does not
-  // explain a slow one.
+  // explain a slow one. Below feature level 5 those count too, because several nodes that are down
+  // may hold every copy of a pg.
+  const bool has_slow_flag = map.get_feature_level() >= kRelease05FeatureLevel;
   std::set<NodeId> excluded_nodes;
   std::set<NodeId> recent_nodes;
   for (auto& [id, observation] : observations_) {
@@ -384,7 +376,8 @@ bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
       excluded_nodes.insert(id);
       observation.recently_suspected_until = now_ + options_.overload_duration;
     }
-    if (now_ < observation.recently_suspected_until && !has_slow_disk(observation)) {
+    if (now_ < observation.recently_suspected_until &&
+        !(has_slow_flag && has_slow_disk(observation))) {
       recent_nodes.insert(id);
     }
   }
@@ -412,7 +405,17 @@ std::set<NodeId> FailureDetector::list_stalled_nodes() const {
   return node_ids;
 }
 
-void FailureDetector::record_suspected_fault(const FaultyNode& node) {
+bool FailureDetector::has_failing_link(const FaultyNode& node) const {
+  const auto is_reported = [this](NodeId reporter, NodeId peer) {
+    const auto& faults = observations_.at(reporter).heartbeat->report.link_faults;
+    return faults.contains(peer) && is_failing_link(faults.at(peer));
+  };
+  return std::ranges::any_of(node.neighbors, [&](NodeId neighbor) {
+    return is_reported(node.id, neighbor) || is_reported(neighbor, node.id);
+  });
+}
+
+void FailureDetector::record_suspected_fault(const ClusterMap& map, const FaultyNode& node) {
   Observation& observation = observations_.at(node.id);
   if (!observation.suspected_since) observation.suspected_since = now_;
   const Duration delay =
@@ -423,8 +426,14 @@ void FailureDetector::record_suspected_fault(const FaultyNode& node) {
     observation.reported_fault = DownReason::HeartbeatTimeout;
     return;
   }
-  observation.reported_fault =
-      node.neighbors.empty() ? DownReason::DiskStalled : DownReason::PeerReports;
+  observation.is_reported_slow = map.get_feature_level() >= kRelease05FeatureLevel &&
+                                 !node.neighbors.empty() && !has_failing_link(node);
+  if (observation.is_reported_slow) {
+    observation.reported_fault.reset();
+  } else {
+    observation.reported_fault =
+        node.neighbors.empty() ? DownReason::DiskStalled : DownReason::PeerReports;
+  }
   // Distrusting both ends, or neither, keeps the outcome of this tie-break stable.
   if (node.is_corroborated || now_ < observation.distrusted_until) return;
   observation.distrusted_until = now_ + options_.max_hold_down;

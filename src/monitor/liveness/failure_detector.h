@@ -29,24 +29,20 @@ class FailureDetector {
   // that a monitor relays is then no reason to mark a node down, unless exchanges over it are slow.
   void set_monitor_missing(bool is_missing) { is_monitor_missing_ = is_missing; }
 
-  // Suspects in several racks may hold every copy of a pg. Reports then mark down only the nodes
-  // that this returns, which are up, and only once they are dispensable.
-  const std::set<NodeId>& get_widespread_suspects() const { return widespread_suspects_; }
-  void set_dispensable_nodes(std::set<NodeId> node_ids) {
-    dispensable_nodes_ = std::move(node_ids);
-  }
-
   // Evaluates every node of `map`. The timeout of a node starts when it first appears.
   void advance_time(Duration elapsed, const ClusterMap& map);
 
   // Returns why the node should be, or was, marked down; or nothing if it seems healthy.
   std::optional<DownReason> get_suspicion(NodeId id) const;
   std::vector<std::pair<NodeId, DownReason>> list_suspicions() const;
+  // Returns whether peers wait long for a node whose links work. From feature level 5 on, that is
+  // no reason to mark it down.
+  bool is_reported_slow(NodeId id) const;
   // Returns the last heartbeat of a node that is sending them, and otherwise null.
   const Heartbeat* find_heartbeat(NodeId id) const;
   // Returns whether no path, direct or relayed, joins the node and one of its peers.
   bool is_isolated(NodeId id) const;
-  // Returns whether a node that sends heartbeats would be reported again if it were up: its own
+  // Returns whether a node that sends heartbeats would be reported again if it returned: its own
   // measurements are much worse than the other nodes', or it has a faulty link.
   bool is_degraded(NodeId id) const;
   // Returns HeartbeatReply::absent_peers for the node.
@@ -60,6 +56,7 @@ class FailureDetector {
     std::optional<DownReason> process_fault;
     // Derived from reports, and kept while the node is down.
     std::optional<DownReason> reported_fault;
+    bool is_reported_slow = false;
     // Since when reports have continuously named the node.
     std::optional<Duration> suspected_since;
     // Since when select_isolated_nodes() has continuously returned the node.
@@ -116,26 +113,24 @@ class FailureDetector {
 
   void evaluate_reports(const ClusterMap& map, bool are_heartbeats_late);
   std::map<NodeId, FaultyNode> find_suspected_nodes(const ClusterMap& map) const;
-  // Removes the nodes that must stay up from `suspected`, if the recent suspects are widespread.
-  void exempt_needed_nodes(const ClusterMap& map, std::map<NodeId, FaultyNode>& suspected);
   // Returns whether the cluster is better off with the `suspected` nodes down.
   bool can_exclude_nodes(const ClusterMap& map, const std::map<NodeId, FaultyNode>& suspected);
   // Returns the nodes that complete no write, as opposed to completing them slowly.
   std::set<NodeId> list_stalled_nodes() const;
-  void record_suspected_fault(const FaultyNode& node);
+  void record_suspected_fault(const ClusterMap& map, const FaultyNode& node);
+  // Returns whether a link between `node` and one of its neighbors is reported as failing.
+  bool has_failing_link(const FaultyNode& node) const;
 
   FailureDetectorOptions options_;
   Duration now_{};
   bool is_monitor_missing_ = false;
   Duration reports_suppressed_until_{};
-  // Over the nodes that are up.
+  // Over the nodes that are up and not slow.
   Duration median_queue_delay_{};
   Duration median_append_latency_{};
   Duration median_write_latency_{};
   // The nodes with a link to a node that is up, which is silent or needs a monitor as its relay.
   std::set<NodeId> nodes_with_failing_link_;
-  std::set<NodeId> widespread_suspects_;
-  std::set<NodeId> dispensable_nodes_;
   std::map<NodeId, Observation> observations_;
 };
 

@@ -14,6 +14,11 @@ constexpr Duration kLinkDelayLifetime = 500ms;
 constexpr Duration kPausePerKeySetByte = 40ns;
 constexpr Duration kMaxKeySetCredit = 200ms;
 
+bool has_sender(const std::map<NodeId, BootId>& processes, const HeartbeatRequest& heartbeat) {
+  const auto process = processes.find(heartbeat.node_id);
+  return process != processes.end() && process->second == heartbeat.boot_id;
+}
+
 }  // namespace
 
 HeartbeatService::HeartbeatService(const MonitorContext& context, LocalLeader local_leader)
@@ -67,11 +72,11 @@ void HeartbeatService::handle_relay(RelayRequest request, ConnectionId path,
   clock_.advance_time(request.cluster_time);
   const MapPointer& map = context_.state.get_map();
   for (const auto& [node_id, heartbeat] : request.heartbeats) {
-    if (map && map->get_liveness(node_id).is_up) {
-      slow_nodes_.detect_outage(node_id, heartbeat.report.latencies, context_.scheduler.get_time());
-      slow_nodes_.record_heartbeat(node_id, path, heartbeat.report.latencies);
+    if (map && map->is_eligible(node_id, Eligibility::UpAndIn)) {
+      congestion_.detect_outage(node_id, heartbeat.report.latencies, context_.scheduler.get_time());
+      congestion_.record_heartbeat(node_id, path, heartbeat.report);
     } else {
-      slow_nodes_.record_returning_node(node_id, context_.scheduler.get_time());
+      congestion_.record_returning_node(node_id, context_.scheduler.get_time());
     }
   }
   local_leader_(std::move(request),
@@ -79,7 +84,7 @@ void HeartbeatService::handle_relay(RelayRequest request, ConnectionId path,
                   if (reply) {
                     reply->cluster_time = clock_.get_time();
                     reply->expiry_time = expiry_clock_.get_time();
-                    reply->slow_nodes = slow_nodes_.list_slow_nodes(context_.scheduler.get_time());
+                    reply->slow_nodes = congestion_.list_slow_nodes(context_.scheduler.get_time());
                   }
                   on_done(std::move(reply));
                 });
@@ -130,9 +135,10 @@ Task<void> HeartbeatService::relay_batch(RelayRequest request,
       reply.absent_peers = grant.absent_peers;
       reply.slow_nodes = grant.slow_nodes;
       reply.expiry_time = grant.expiry_time;
-      const auto holder = grant.lease_holders.find(heartbeat.node_id);
-      if (holder != grant.lease_holders.end() && holder->second == heartbeat.boot_id) {
+      if (has_sender(grant.lease_holders, heartbeat)) {
         reply.lease = grant.lease;
+      } else if (has_sender(grant.confirmed_processes, heartbeat)) {
+        reply.lease = ReadLease{.epoch = grant.lease.epoch};
       }
       return reply;
     }));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/liveness/slow_node_detector.h"
+#include "monitor/liveness/congestion_detector.h"
 #include "monitor/monitor_context.h"
 #include "monitor/relay_messages.h"
 #include "monitor/state/expiry_clock.h"
@@ -52,7 +52,7 @@ class HeartbeatService {
   MonotonicTime max_link_delay_expiry_time_ = MonotonicTime::min();
   // Until then, nodes that have just started wait for their first set of keys.
   MonotonicTime next_key_set_time_ = MonotonicTime::min();
-  SlowNodeDetector slow_nodes_;
+  CongestionDetector congestion_;
   Timer batch_timer_;
   TaskScope tasks_;
 };

@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
-#include "map/map_editor.h"
+#include "map/feature_level.h"
 #include "monitor/pg_records/pg_health.h"
 
 namespace reckon {
 namespace {
+
+// About one heartbeat interval.
+constexpr Duration kSlowNodeInterval = 100ms;
 
 // A heartbeat proves that a node is still alive only if it follows the epoch that marked the node
 // down or lost. A delayed earlier one would bring a dead node back, and undo `reckon node lost`.
@@ -30,7 +33,10 @@ bool is_rack_down(const ClusterMap& map, std::string_view rack) {
 bool are_needed_as_hosts(const ClusterMap& map, const std::set<NodeId>& node_ids,
                          absl::FunctionRef<bool(NodeId)> is_stalled) {
   if (!has_enough_hosts(map) && count_writable_pools(map, {}) == 0) return true;
-  const auto is_up = [&](NodeId id) { return map.is_eligible(id, Eligibility::UpAndIn); };
+  const auto is_up = [&](NodeId id) {
+    const NodeLiveness liveness = map.get_liveness(id);
+    return liveness.is_up && liveness.is_in;
+  };
   const auto is_working = [&](NodeId id) { return is_up(id) && !is_stalled(id); };
   const auto adds_pool = [&](const auto& is_counted) {
     const auto is_usable = [&](NodeId id) { return is_counted(id) || node_ids.contains(id); };
@@ -48,10 +54,10 @@ LivenessService::LivenessService(const MonitorContext& context, EditQueue& edits
       edits_(edits),
       leases_(leases),
       detector_(options_),
+      slow_nodes_(context.options.slow_nodes),
       return_limiter_(options_) {
   tasks_.spawn(run_ticks());
   tasks_.spawn(release_needed_nodes());
-  tasks_.spawn(find_dispensable_nodes());
   tasks_.spawn(save_node_states());
 }
 
@@ -75,8 +81,13 @@ Task<Result<RelayRequest::Reply>> LivenessService::handle_request(RelayRequest r
       .access_key_version = context_.state.get_cluster_record().access_keys.version};
   for (const auto& [id, heartbeat] : request.heartbeats) {
     reply.absent_peers.merge(detector_.list_absent_peers(id, map));
-    if (is_current_process(id, heartbeat.boot_id) && map.get_liveness(id).is_up &&
-        !detector_.get_suspicion(id)) {
+    if (!is_current_process(id, heartbeat.boot_id) || !map.get_liveness(id).is_up ||
+        detector_.get_suspicion(id)) {
+      continue;
+    }
+    if (map.get_liveness(id).is_slow || slow_nodes_.get_candidates().contains(id)) {
+      reply.confirmed_processes[id] = heartbeat.boot_id;
+    } else {
       leases_.record_lease(id, heartbeat.boot_id, map.get_epoch(), arrival_time);
       reply.lease_holders[id] = heartbeat.boot_id;
     }
@@ -129,6 +140,8 @@ Task<void> LivenessService::run_ticks() {
     held_down_nodes_.clear();
     for (const NodeInfo& node : map.get_nodes()) evaluate_return(map, node, elapsed);
     mark_suspects_down(map);
+    evaluate_slow_nodes(map, elapsed);
+    mark_candidates_slow(map);
     if (!map.get_settings().is_in_maintenance) mark_absent_nodes_out(map, elapsed);
   }
 }
@@ -170,13 +183,11 @@ void LivenessService::mark_suspects_down(const ClusterMap& map) {
   const MonotonicTime now = context_.scheduler.get_time();
   if (std::exchange(suspect_count_, suspects.size()) < suspects.size()) last_suspicion_time_ = now;
 
-  const auto has_lease = [&](const auto& suspect) {
-    return now < leases_.get_expiry(suspect.first, map.get_liveness(suspect.first).boot_id);
-  };
+  const auto is_leased = [&](const auto& suspect) { return has_lease(map, suspect.first); };
   if (suspects.size() < options_.mass_failure_node_count) {
-    std::erase_if(suspects, has_lease);
+    std::erase_if(suspects, is_leased);
   } else if (now < last_suspicion_time_ + options_.mass_failure_delay &&
-             std::ranges::all_of(suspects, has_lease)) {
+             std::ranges::all_of(suspects, is_leased)) {
     // Further nodes of the same failure may follow, and should share the epoch.
     return;
   } else {
@@ -185,11 +196,61 @@ void LivenessService::mark_suspects_down(const ClusterMap& map) {
   for (const auto& [id, reason] : suspects) mark_node_down(id, reason);
 }
 
+bool LivenessService::has_lease(const ClusterMap& map, NodeId id) const {
+  return context_.scheduler.get_time() < leases_.get_expiry(id, map.get_liveness(id).boot_id);
+}
+
+void LivenessService::evaluate_slow_nodes(const ClusterMap& map, Duration elapsed) {
+  if (map.get_feature_level() < kRelease05FeatureLevel) return;
+  unevaluated_duration_ += elapsed;
+  if (unevaluated_duration_ < kSlowNodeInterval) return;
+
+  std::map<NodeId, SlowNodeDetector::Evidence> evidence;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const NodeLiveness liveness = map.get_liveness(node.id);
+    if (!liveness.is_up || !liveness.is_in) continue;
+    SlowNodeDetector::Evidence& entry = evidence[node.id];
+    entry.last_event = context_.state.get_node_record(node.id).last_slow_event;
+    const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(node.id);
+    if (heartbeat == nullptr) continue;
+    entry.cpu = heartbeat->report.cpu;
+    entry.is_reported = detector_.is_reported_slow(node.id);
+    entry.is_degraded = detector_.is_degraded(node.id);
+    entry.is_full = heartbeat->report.usage.is_full;
+  }
+  for (const auto& [id, cause] :
+       slow_nodes_.advance_time(std::exchange(unevaluated_duration_, {}), map, evidence)) {
+    if (get_node_state(id).has_edit_in_flight) continue;
+    tasks_.spawn(
+        commit_node_edit(id, [id, cause](StateDraft& draft) { draft.clear_slow_flag(id, cause); }));
+  }
+}
+
+void LivenessService::mark_candidates_slow(const ClusterMap& map) {
+  for (const auto& [id, event] : slow_nodes_.get_candidates()) {
+    const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(id);
+    if (!map.is_eligible(id, Eligibility::UpAndIn) || heartbeat == nullptr || has_lease(map, id) ||
+        get_node_state(id).has_edit_in_flight) {
+      continue;
+    }
+    RECKON_COUNT_EVENT("monitor_node_marked_slow");
+    spdlog::warn(
+        "marking node {} slow: {} stalled_percent={} median_stalled_percent={} min_duration_s={}",
+        id, describe_slow_reason(event.reason),
+        heartbeat->report.cpu.value_or(CpuReport{}).stalled_percent,
+        slow_nodes_.get_median_stalled_percent(), slow_nodes_.get_period(event) / 1s);
+    tasks_.spawn(
+        commit_node_edit(id, [id, event](StateDraft& draft) { draft.mark_node_slow(id, event); }));
+  }
+}
+
 void LivenessService::mark_absent_nodes_out(const ClusterMap& map, Duration elapsed) {
   std::map<std::string_view, std::vector<NodeId>> absent_nodes_by_rack;
   for (const NodeInfo& node : map.get_nodes()) {
     const NodeLiveness liveness = map.get_liveness(node.id);
-    if (liveness.is_in && !liveness.is_up) absent_nodes_by_rack[node.rack].push_back(node.id);
+    if (liveness.is_in && !liveness.is_up && !map.is_zone_down(node.zone)) {
+      absent_nodes_by_rack[node.rack].push_back(node.id);
+    }
   }
   for (const auto& [rack, absent_nodes] : absent_nodes_by_rack) {
     if (is_rack_down(map, rack)) continue;
@@ -239,42 +300,6 @@ Task<void> LivenessService::release_needed_nodes() {
       mark_node_up(id, options_.overload_duration);
     }
   }
-}
-
-Task<void> LivenessService::find_dispensable_nodes() {
-  while (true) {
-    co_await sleep_for(context_.scheduler, options_.heartbeat_timeout / 2);
-    std::set<NodeId> node_ids = detector_.get_widespread_suspects();
-    for (size_t count = 0; !node_ids.empty() && node_ids.size() != count;) {
-      count = node_ids.size();
-      for (const NodeId id : co_await select_needed_nodes(node_ids)) node_ids.erase(id);
-    }
-    detector_.set_dispensable_nodes(std::move(node_ids));
-  }
-}
-
-Task<std::set<NodeId>> LivenessService::select_needed_nodes(std::set<NodeId> node_ids) {
-  const MapPointer map = context_.state.get_map();
-  MapEditor editor(map);
-  for (const NodeId id : node_ids) {
-    NodeLiveness liveness = editor.get_liveness(id);
-    liveness.is_up = false;
-    // A node that has just been removed is in no record.
-    std::ignore = editor.set_liveness(id, liveness);
-  }
-  const MapPointer reduced_map = editor.build_map();
-  std::set<NodeId> selected_ids;
-  const auto select_node = [&](PgId /*pg*/, const PgRecord& record) {
-    if (!has_holder_among(*map, record, node_ids)) return;
-    std::set<NodeId> needed_ids = assess_availability(*reduced_map, record).needed_nodes;
-    std::erase_if(needed_ids, [&](NodeId id) { return !node_ids.contains(id); });
-    const auto is_selected = [&](NodeId id) { return selected_ids.contains(id); };
-    if (!needed_ids.empty() && std::ranges::none_of(needed_ids, is_selected)) {
-      selected_ids.insert(*needed_ids.begin());
-    }
-  };
-  co_await context_.scan_pg_records(map, select_node, ScanPriority::Background);
-  co_return selected_ids;
 }
 
 Task<void> LivenessService::save_node_states() {

@@ -4,18 +4,20 @@
 #include "monitor/liveness/flap_damper.h"
 #include "monitor/liveness/lease_table.h"
 #include "monitor/liveness/return_limiter.h"
+#include "monitor/liveness/slow_node_detector.h"
 #include "monitor/relay_messages.h"
 #include "monitor/state/edit_queue.h"
 
 namespace reckon {
 
-// Grants leases and marks nodes up, down and out, on the leader.
+// Grants leases and marks nodes up, down, slow and out, on the leader.
 //
 // Members seal an activation when they see one of its nodes down, and cannot read keys with pending
 // writes until its successor starts, which needs that node's lease to have expired. So a suspect
 // first loses its renewals, and is marked down when its lease expires
 // (journal/lease-before-down.md). Many suspects are marked down at once, so that their long peering
-// overlaps that wait (journal/rack-failure.md).
+// overlaps that wait (journal/rack-failure.md). A node is marked slow only after its lease has
+// expired too, so that no successor waits for it.
 class LivenessService {
  public:
   LivenessService(const MonitorContext& context, EditQueue& edits, LeaseTable& leases);
@@ -45,14 +47,13 @@ class LivenessService {
   Task<void> run_ticks();
   void evaluate_return(const ClusterMap& map, const NodeInfo& node, Duration elapsed);
   void mark_suspects_down(const ClusterMap& map);
+  void evaluate_slow_nodes(const ClusterMap& map, Duration elapsed);
+  void mark_candidates_slow(const ClusterMap& map);
+  bool has_lease(const ClusterMap& map, NodeId id) const;
   void mark_absent_nodes_out(const ClusterMap& map, Duration elapsed);
 
   // Ends the hold-down of nodes without which some pg cannot serve.
   Task<void> release_needed_nodes();
-  // Tells the detector which suspects can be down together and block no pg.
-  Task<void> find_dispensable_nodes();
-  // Returns one of `node_ids` for each pg that would need some of them if all were down.
-  Task<std::set<NodeId>> select_needed_nodes(std::set<NodeId> node_ids);
 
   // Periodically copies each NodeState that has changed into its NodeRecord.
   Task<void> save_node_states();
@@ -70,6 +71,9 @@ class LivenessService {
   EditQueue& edits_;
   LeaseTable& leases_;
   FailureDetector detector_;
+  SlowNodeDetector slow_nodes_;
+  // The time that `slow_nodes_` has yet to see.
+  Duration unevaluated_duration_{};
   ReturnLimiter return_limiter_;
   // The number of suspects that were up at the last tick, and when it last rose.
   size_t suspect_count_ = 0;

@@ -1,56 +1,74 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include "protocol/monitor_messages.h"
-#include "runtime/transport.h"
+#include "monitor/monitor_options.h"
+#include "monitor/state/slow_node_limits.h"
 
 namespace reckon {
 
-// Finds the nodes whose heartbeats take much longer than those of the others, so that clients can
-// read from other members. A client meets one host too rarely to learn that itself. The result is
-// only a preference, and is not in the map. See journal/slow-machines.md. Pure.
+// Decides which nodes leave the replica sets because they are slow, and when they return. Pure: its
+// time is the sum of the intervals passed to advance_time(). See journal/slow-nodes.md.
 class SlowNodeDetector {
  public:
-  static constexpr Duration kUpdateInterval = 250ms;
-  // A round-trip time is slow if it exceeds the median by this much, and is twice as long.
-  static constexpr Duration kMinExcess = 25ms;
-  // In each update, the diverted share of a node grows by this much if it is slow, and otherwise
-  // shrinks by 1. Diverting all reads at once would overload the next machine.
-  static constexpr uint32_t kShareIncrease = 12;
-  // A node reports the median of its recent round trips, which includes an outage for this long.
-  static constexpr Duration kReturnDuration = 1s;
-  // The shortest interruption of a node's heartbeats that can raise that median.
-  static constexpr Duration kMinOutageDuration = 350ms;
-  // Bounds the size of each reply to a client.
-  static constexpr size_t kMaxCount = 128;
-
-  // `path` identifies the monitor that received the heartbeat, whose own delay is no node's fault.
-  void record_heartbeat(NodeId node, ConnectionId path, const NodeLatencies& latencies);
-  // Call this before record_heartbeat(). After an election, or while a node looks for a reachable
-  // monitor, its round-trip time describes that interruption. Only a link delay then shows a queue.
-  void detect_outage(NodeId node, const NodeLatencies& latencies, MonotonicTime time);
-  // Replaces record_heartbeat() for a node that the map shows as down.
-  void record_returning_node(NodeId node, MonotonicTime time);
-  // Returns the slow nodes, sorted by id.
-  const std::vector<SlowNode>& list_slow_nodes(MonotonicTime time);
-
- private:
-  struct Sample {
-    ConnectionId path;
-    NodeLatencies latencies;
+  // What the leader knows about a node that is up and in.
+  struct Evidence {
+    // Absent without recent heartbeats.
+    std::optional<CpuReport> cpu;
+    // As FailureDetector::is_reported_slow() and is_degraded().
+    bool is_reported = false;
+    bool is_degraded = false;
+    bool is_full = false;
+    std::optional<SlowEvent> last_event;
   };
 
-  void update_shares();
+  explicit SlowNodeDetector(const SlowNodeOptions& options) : options_(options) {}
 
-  // Since the last update.
-  absl::flat_hash_map<NodeId, Sample> samples_;
-  // The samples of each node are ignored until its time.
-  std::map<NodeId, MonotonicTime> return_end_times_;
-  absl::flat_hash_map<NodeId, MonotonicTime> heartbeat_times_;
-  std::map<NodeId, SlowNode> nodes_;
-  MonotonicTime next_update_time_ = MonotonicTime::min();
-  std::vector<SlowNode> slow_nodes_;
+  // Returns the slow nodes that should return now, each with the cause for the log.
+  std::map<NodeId, std::string_view> advance_time(Duration elapsed, const ClusterMap& map,
+                                                  const std::map<NodeId, Evidence>& evidence);
+
+  // Returns the nodes that should be marked slow. The events have no epoch.
+  const std::map<NodeId, SlowEvent>& get_candidates() const { return candidates_; }
+  uint32_t get_median_stalled_percent() const { return median_.stalled_percent; }
+  // Returns how long a node must show no symptom after `event`.
+  Duration get_period(const SlowEvent& event) const;
+
+ private:
+  struct NodeState {
+    // Since the node last became eligible for replica sets, or 0 while it is not.
+    Duration eligible_duration{};
+    // For how long a slow node has shown no symptom.
+    Duration recovered_duration{};
+    // A slower moving mean of CpuReport::stalled_percent.
+    double mean_stalled_percent = 0;
+  };
+
+  void update_statistics(Duration elapsed, const ClusterMap& map,
+                         const std::map<NodeId, Evidence>& evidence);
+  // Returns by how many points a node's stalled share must exceed the median to be slow.
+  double get_margin() const;
+  bool has_stalls(NodeId id, const CpuReport& cpu) const;
+  void update_state(NodeId id, const Evidence& evidence, bool is_slow, Duration elapsed);
+  std::optional<SlowReason> find_reason(NodeId id, const Evidence& evidence) const;
+  // Returns the nodes with a reason to be marked slow, worst first.
+  std::vector<std::pair<NodeId, SlowReason>> rank_suspects(
+      const ClusterMap& map, const std::map<NodeId, Evidence>& evidence) const;
+  bool can_add_node(const ClusterMap& map, SlowReasons slow_nodes, NodeId id,
+                    SlowReason reason) const;
+  // Returns one of `slow_nodes` that has recovered, and whose early return would admit `id`.
+  std::optional<NodeId> find_replaceable_node(const ClusterMap& map,
+                                              const std::map<NodeId, Evidence>& evidence,
+                                              SlowReasons slow_nodes, NodeId id,
+                                              SlowReason reason) const;
+  SlowEvent make_event(NodeId id, const Evidence& evidence, SlowReason reason) const;
+
+  SlowNodeOptions options_;
+  // Over the nodes that are not slow.
+  CpuReport median_;
+  // A decaying maximum of the median of CpuReport::stalled_percent less its lower quartile. Slow
+  // nodes do not affect it, so it measures the noise of the reports.
+  double spread_ = 0;
+  std::map<NodeId, NodeState> states_;
+  std::map<NodeId, SlowEvent> candidates_;
 };
 
 }  // namespace reckon

@@ -1,6 +1,7 @@
 #include "monitor/pg_records/pg_health.h"
 
 #include "map/placement.h"
+#include "protocol/holder_release.h"
 #include "protocol/seal_quorum.h"
 
 namespace reckon {
@@ -51,6 +52,20 @@ bool is_recovery_complete(const PgRecord& record) {
          std::ranges::all_of(record.holders, [&](const Holder& holder) {
            return holder.ranges.get_prefix_end() >= record.writable.start_after;
          });
+}
+
+// The substitute of a slow node copies no history, so such a pg has no data to move.
+bool awaits_only_slow_nodes(const ClusterMap& map, PgId pg, const PgRecord& record) {
+  const ReplicaSet target_set = compute_target_set(map, pg);
+  const auto is_slow = [&](NodeId id) { return map.get_liveness(id).is_slow; };
+  const auto is_copying = [&](const Holder& holder) {
+    return std::ranges::count(target_set, holder.node_id) > 0 &&
+           record.writable.find_member(holder.store_id) != nullptr &&
+           holder.ranges.get_prefix_end() < record.writable.start_after;
+  };
+  return std::ranges::any_of(target_set, is_slow) &&
+         std::ranges::none_of(record.holders, is_copying) &&
+         !has_holder_awaiting_release(map, record);
 }
 
 }  // namespace
@@ -108,7 +123,9 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
       return PgState::ReadOnly;
     if (observation.is_peering) return PgState::Peering;
     if (copy_count < replica_count || observation.has_irreparable_object) return PgState::Degraded;
-    return is_recovery_complete(record) ? PgState::Healthy : PgState::Recovering;
+    return is_recovery_complete(record) || awaits_only_slow_nodes(map, pg, record)
+               ? PgState::Healthy
+               : PgState::Recovering;
   }();
 
   if (++summary.counts[state] <= kMaxExampleCount && state >= PgState::Peering) {

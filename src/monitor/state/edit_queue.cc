@@ -16,6 +16,7 @@ Task<void> EditQueue::commit_batches() {
     std::vector<PendingEdit> batch = std::exchange(pending_edits_, {});
     StateDraft draft(context_.state);
     for (PendingEdit& pending : batch) pending.result = pending.edit(draft);
+    draft.restore_required_nodes();
     const Result<Epoch> epoch = co_await commit_draft(draft);
     for (PendingEdit& pending : batch) {
       pending.on_done(epoch && !pending.result ? forward_error(pending.result) : epoch);

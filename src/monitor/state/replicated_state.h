@@ -32,6 +32,8 @@ struct NodeRecord {
   Epoch unconfirmed_up_epoch;
   // See check_mount_root().
   std::string mount_root;
+  // Feature level 5.
+  std::optional<SlowEvent> last_slow_event;
 };
 
 // See ExpiryClock.

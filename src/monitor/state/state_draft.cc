@@ -1,6 +1,10 @@
 #include "monitor/state/state_draft.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/assertion.h"
+#include "common/event_counter.h"
+#include "monitor/state/slow_node_limits.h"
 #include "monitor/state/witness_set.h"
 
 namespace reckon {
@@ -64,6 +68,36 @@ void StateDraft::mark_node_out(NodeId id) {
   NodeLiveness liveness = map_.get_liveness(id);
   liveness.is_in = false;
   set_liveness(id, liveness);
+}
+
+void StateDraft::mark_node_slow(NodeId id, SlowEvent event) {
+  NodeLiveness liveness = map_.get_liveness(id);
+  liveness.is_slow = true;
+  set_liveness(id, liveness);
+  event.epoch = Epoch{base_.get_map()->get_epoch().value + 1};
+  edit_node_record(id).last_slow_event = event;
+}
+
+void StateDraft::clear_slow_flag(NodeId id, std::string_view cause) {
+  RECKON_COUNT_EVENT("monitor_slow_flag_cleared");
+  spdlog::info("node {} is no longer marked slow: {}", id, cause);
+  NodeLiveness liveness = map_.get_liveness(id);
+  liveness.is_slow = false;
+  set_liveness(id, liveness);
+}
+
+void StateDraft::restore_required_nodes() {
+  if (!map_.has_changes()) return;
+  SlowReasons slow_nodes;
+  for (const NodeInfo& node : base_.get_map()->get_nodes()) {
+    if (!map_.get_liveness(node.id).is_slow) continue;
+    slow_nodes[node.id] = get_node_record(node.id).last_slow_event.value_or(SlowEvent{}).reason;
+  }
+  if (slow_nodes.empty()) return;
+  for (const NodeId id : select_required_nodes(*map_.build_map(), slow_nodes)) {
+    RECKON_COUNT_EVENT("monitor_slow_node_required");
+    clear_slow_flag(id, "a pool needs its host, failure domain or capacity");
+  }
 }
 
 std::optional<StateChange> StateDraft::build_change() const {

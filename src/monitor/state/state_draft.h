@@ -32,6 +32,14 @@ class StateDraft {
   void mark_node_up(NodeId id);
   void mark_node_down(NodeId id, DownReason reason);
   void mark_node_out(NodeId id);
+  // Sets the epoch of `event`. Has no effect on a node that is down or out.
+  void mark_node_slow(NodeId id, SlowEvent event);
+  // Logs `cause`.
+  void clear_slow_flag(NodeId id, std::string_view cause);
+
+  // Call this after the last edit. The slow nodes that a pool needs then return in the same epoch
+  // as the change that causes the need.
+  void restore_required_nodes();
 
   // Returns nothing if no edit had an effect.
   std::optional<StateChange> build_change() const;

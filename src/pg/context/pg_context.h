@@ -25,6 +25,8 @@ struct PgContext {
   MapPointer map;
   // The peers whose last append reply reported a full store, and the time of that reply.
   absl::flat_hash_map<NodeId, MonotonicTime> full_peers;
+  // The entries that this node has received from primaries.
+  uint64_t received_entry_count = 0;
   RecoveryThrottle recovery_throttle{scheduler, options};
   ReserveBudget reserve_budget{scheduler, store};
   PeeringPacer peering_pacer{scheduler, options};

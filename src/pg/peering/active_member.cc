@@ -67,6 +67,7 @@ void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> r
     if (entry.get_sequence() != end + 1) continue;
     store.append_entry(request.pg, std::move(entry));
     context_.replica.record_append();
+    ++context_.node.received_entry_count;
     ++end;
   }
   // Committed entries are already durable, in the log or in a stage.

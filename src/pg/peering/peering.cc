@@ -221,7 +221,7 @@ Task<Result<SealReply>> Peering::seal_member(NodeId peer, SealRequest request) {
 
 // Each seal saves the wait for that member's lease. But a former member may have failed, and no new
 // replica set would then end the wait for it. A current member that stays silent is reported in the
-// stage.
+// stage. A slow node has no lease, so only a quorum waits for it.
 Task<Result<std::vector<SealReply>>> Peering::seal_members(PgRecord record) {
   if (const ActivationId id = record.get_latest_activation().id;
       id.epoch > context_.map->get_epoch()) {
@@ -229,7 +229,7 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(PgRecord record) {
   }
   const SealRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
   const std::set<NodeId> node_ids = list_members_to_seal(*context_.map, record);
-  size_t pending_count = node_ids.size();
+  std::set<NodeId> pending_ids = node_ids;
   std::vector<SealReply> replies;
   std::vector<SealResponse> responses;
   const auto has_quorum = [&] { return is_seal_quorum(*context_.map, record.writable, responses); };
@@ -237,7 +237,12 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(PgRecord record) {
   const Future<> completion;
   Timer timer(context_.scheduler);
   const auto check_completion = [&] {
-    if (pending_count == 0 || (!timer.is_running() && has_quorum())) completion.get_callback()();
+    const auto is_optional = [&](NodeId id) {
+      return !timer.is_running() || context_.map->get_liveness(id).is_slow;
+    };
+    if (pending_ids.empty() || (std::ranges::all_of(pending_ids, is_optional) && has_quorum())) {
+      completion.get_callback()();
+    }
   };
   timer.start(context_.options.optional_seal_timeout, [&] {
     if (is_urgent_ && !has_quorum()) ping_new_members(node_ids);
@@ -245,13 +250,14 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(PgRecord record) {
   });
   TaskScope scope;
   for (const NodeId node_id : node_ids) {
-    scope.spawn(forward_result(seal_member(node_id, request), [&](Result<SealReply> reply) {
-      if (reply) responses.push_back(replies.emplace_back(std::move(*reply)).response);
-      --pending_count;
-      check_completion();
-    }));
+    scope.spawn(
+        forward_result(seal_member(node_id, request), [&, node_id](Result<SealReply> reply) {
+          if (reply) responses.push_back(replies.emplace_back(std::move(*reply)).response);
+          pending_ids.erase(node_id);
+          check_completion();
+        }));
   }
-  if (pending_count > 0) co_await completion;
+  if (!pending_ids.empty()) co_await completion;
 
   if (has_quorum()) co_return replies;
   RECKON_COUNT_EVENT("pg_seal_quorum_missing");

@@ -101,6 +101,23 @@ Task<void> hand_over_node(FaultContext& context) {
   while (process.is_running()) co_await context.sleep_for(100ms);
 }
 
+// Short pauses, as when a hypervisor takes the cores of a machine away.
+Task<void> slow_down_machine(FaultContext& context) {
+  SimulatedNode& node = context.draw_node();
+  spdlog::info("slow down {}", node.get_name());
+  const Duration max_pause = context.random.draw_element<Duration>({30ms, 100ms, 400ms});
+  const Duration end_time = context.cluster.get_time() + context.random.draw_duration(1s, 6s);
+  while (context.cluster.get_time() < end_time) {
+    SimulatedProcess& process = node.get_process();
+    // Another fault may have paused it for longer.
+    const bool was_paused = process.is_paused();
+    process.pause();
+    co_await context.sleep_for(context.random.draw_duration(0s, max_pause));
+    if (!was_paused) process.resume();
+    co_await context.sleep_for(context.random.draw_duration(0s, 40ms));
+  }
+}
+
 Task<void> pause_client(FaultContext& context) {
   auto& clients = context.cluster.get_clients();
   SimulatedProcess& process =
@@ -141,6 +158,7 @@ std::vector<Fault> list_process_faults() {
           {"monitor_majority_failure", fail_most_monitors},
           {"rack_flap", flap_rack},
           {"handover", hand_over_node},
+          {"slow_machine", slow_down_machine},
           {"client_pause", pause_client},
           {"monotonic_clock_step", advance_node_clock},
           {"clock_change", change_clocks}};

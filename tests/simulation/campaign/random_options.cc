@@ -39,6 +39,9 @@ void draw_monitor_options(SeededRandom& random, MonitorOptions& options) {
   vary_option(random, options.failure_detector.mass_failure_node_count, {1, 2});
   vary_option(random, options.failure_detector.max_returning_node_count, {1, 2});
   vary_option(random, options.failure_detector.node_state_save_interval, {300ms, 2s});
+  options.slow_nodes = {.max_percent = random.draw_element({20U, 50U}),
+                        .initial_period = random.draw_element<Duration>({200ms, 1s, 4s}),
+                        .max_period = 8s};
   vary_option(random, options.map_history.max_delta_count, {2, 8, 32});
   vary_option(random, options.paxos.snapshot_threshold_bytes, {256, 4 * kKiB});
   vary_option(random, options.paxos.max_batch_bytes, {128, kKiB});

@@ -20,6 +20,7 @@ Result<void> check_servers(SimulatedCluster& cluster, const ClusterMap& map) {
     const NodeLiveness liveness = map.get_liveness(node.get_id());
     if (!node.is_running() && (liveness.is_lost || !map.find_node(node.get_id()))) continue;
     if (!liveness.is_up) return make_error(kPending, "{} is down", node.get_name());
+    if (liveness.is_slow) return make_error(kPending, "{} is slow", node.get_name());
     if (!node.get_map() || node.get_map()->get_epoch() != map.get_epoch()) {
       return make_error(kPending, "{} is not at epoch {}", node.get_name(), map.get_epoch());
     }

@@ -52,7 +52,7 @@ void QuorumChecker::observe_grants() {
     }
   });
   observe_calls<RelayRequest>(cluster_, [this](const auto& call) {
-    if (call.reply.lease_holders.empty()) return;
+    if (call.reply.lease_holders.empty() && call.reply.confirmed_processes.empty()) return;
     SimulatedMonitor& leader = *find_monitor(call.server);
     record_members(leader);
     check_grant(get_id(leader), call.send_time, "a lease");

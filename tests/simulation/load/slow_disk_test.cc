@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/open_loop_load.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -20,19 +19,21 @@ class FewSlowDisks : public testing::Test {
     return cluster.get_node(NodeId{id}).get_disk().get_options();
   }
 
-  bool is_up(uint32_t id) { return cluster.get_latest_map()->get_liveness(NodeId{id}).is_up; }
+  bool is_member(uint32_t id) {
+    return cluster.get_latest_map()->is_eligible(NodeId{id}, Eligibility::UpAndIn);
+  }
 
-  void run_until_down(uint32_t id, double puts_per_second, Duration timeout) {
+  void run_until_slow(uint32_t id, double puts_per_second, Duration timeout) {
     const Duration deadline = load->get_time() + timeout;
-    while (is_up(id) && load->get_time() < deadline) load->run_at_rate(puts_per_second, 100ms);
-    EXPECT_FALSE(is_up(id));
+    while (is_member(id) && load->get_time() < deadline) load->run_at_rate(puts_per_second, 100ms);
+    EXPECT_TRUE(cluster.get_latest_map()->get_liveness(NodeId{id}).is_slow);
   }
 
   // A write of 4 KiB takes 8 ms, and each object 500 ms.
-  void limit_bandwidth_until_down() {
+  void limit_bandwidth_until_slow() {
     load->preload_objects(/*key_count=*/100, 256 * kKiB);
     get_disk_options(0).write_bytes_per_second = 512 * kKiB;
-    run_until_down(0, /*puts_per_second=*/30, 3s);
+    run_until_slow(0, /*puts_per_second=*/30, 3s);
   }
 
   SimulatedCluster cluster{/*seed=*/1,
@@ -43,9 +44,9 @@ class FewSlowDisks : public testing::Test {
   std::optional<OpenLoopLoad> load;
 };
 
-TEST_F(FewSlowDisks, InThreeRacksStayDownAndFailNoPut) {
+TEST_F(FewSlowDisks, InThreeRacksStaySlowAndFailNoPut) {
   for (const uint32_t id : {0, 1, 2}) get_disk_options(id).enqueue_sync = [] { return 400ms; };
-  for (const uint32_t id : {0, 1, 2}) run_until_down(id, /*puts_per_second=*/200, 3s);
+  for (const uint32_t id : {0, 1, 2}) run_until_slow(id, /*puts_per_second=*/200, 3s);
   load->run_at_rate(200, 15s - load->get_time());
   load->finish_operations();
   EXPECT_EQ(load->summarize_interval(0s, 15s).failure_count, 0);
@@ -63,25 +64,28 @@ TEST_F(FewSlowDisks, OfOneReplicaSetFailNoPut) {
   EXPECT_EQ(load->summarize_interval(0s, 20s).failure_count, 0);
 }
 
-TEST_F(FewSlowDisks, WithABandwidthLimitAreMarkedDownAndFailNoPut) {
-  limit_bandwidth_until_down();
+TEST_F(FewSlowDisks, WithABandwidthLimitAreMarkedSlowAndFailNoPut) {
+  limit_bandwidth_until_slow();
   load->finish_operations();
   EXPECT_EQ(load->summarize_interval(0s, load->get_time()).failure_count, 0);
 }
 
-TEST_F(FewSlowDisks, WithABandwidthLimitStayDown) {
-  limit_bandwidth_until_down();
-  const bool has_returned = cluster.run_until([this] { return is_up(0); }, 30s);
-  expect_known_bug("SVC-7", [&] { EXPECT_FALSE(has_returned); });
+TEST_F(FewSlowDisks, WithABandwidthLimitStaySlowForDoublingPeriods) {
+  limit_bandwidth_until_slow();
+  for (const Duration period : {30s, 60s}) {
+    EXPECT_FALSE(cluster.run_until([this] { return is_member(0); }, period));
+    ASSERT_TRUE(cluster.run_until([this] { return is_member(0); }, 30s));
+    run_until_slow(0, /*puts_per_second=*/30, 8s);
+  }
 }
 
 TEST_F(FewSlowDisks, ReturnWithinAMinuteIfAllDisksHaveLostTheirBandwidth) {
-  limit_bandwidth_until_down();
+  limit_bandwidth_until_slow();
   load->finish_operations();
   for (const SimulatedNode& node : cluster.get_nodes()) {
     node.get_disk().get_options().write_bytes_per_second = 512 * kKiB;
   }
-  EXPECT_TRUE(cluster.run_until([this] { return is_up(0); }, 1min));
+  EXPECT_TRUE(cluster.run_until([this] { return is_member(0); }, 1min));
 }
 
 TEST_F(FewSlowDisks, ReturnAfterAStallIfAllDisksHaveALowBandwidth) {
@@ -91,10 +95,10 @@ TEST_F(FewSlowDisks, ReturnAfterAStallIfAllDisksHaveALowBandwidth) {
   load->preload_objects(/*key_count=*/200, 16 * kKiB);
   load->run_at_rate(200, 2s);
   get_disk_options(0).enqueue_sync = [] { return 400ms; };
-  run_until_down(0, /*puts_per_second=*/200, 3s);
+  run_until_slow(0, /*puts_per_second=*/200, 3s);
   get_disk_options(0).enqueue_sync = nullptr;
   load->finish_operations();
-  EXPECT_TRUE(cluster.run_until([this] { return is_up(0); }, 5s));
+  EXPECT_TRUE(cluster.run_until([this] { return is_member(0); }, 35s));
 }
 
 }  // namespace

@@ -3,41 +3,63 @@
 namespace reckon::simulation {
 namespace {
 
+void enable_reports(ClusterOptions& options) {
+  options.is_damping_enabled = true;
+  options.monitor.failure_detector = {};
+}
+
 class DegradedNodeScenario : public Scenario {
  protected:
-  DegradedNodeScenario()
-      : Scenario([](ClusterOptions& options) {
-          options.is_damping_enabled = true;
-          options.monitor.failure_detector = {};
-        }) {}
+  explicit DegradedNodeScenario(void (*change_options)(ClusterOptions&) = enable_reports)
+      : Scenario(change_options) {}
+
+  bool is_eligible(const SimulatedNode& node) const {
+    return cluster.get_latest_map()->is_eligible(node.get_id(), Eligibility::UpAndIn);
+  }
+
+  void slow_down_disk_until_excluded(Duration latency) {
+    c.get_disk().get_options() = {.min_latency = latency, .max_latency = latency};
+    for (int index = 0; index < 250 && is_eligible(c); ++index) {
+      std::ignore = start_mutation(a, make_put(fmt::to_string(index), "value"));
+      cluster.run_for(20ms);
+    }
+  }
 
   bool is_up(const SimulatedNode& node) const {
     return cluster.get_latest_map()->get_liveness(node.get_id()).is_up;
   }
 };
 
-TEST_F(DegradedNodeScenario, NodeStaysDownWhileItsDiskIsSlow) {
-  SimulatedDiskOptions& disk = c.get_machine().get_disk().get_options();
-  disk = {.min_latency = 600ms, .max_latency = 600ms};
-  for (int index = 0; index < 100 && is_up(c); ++index) {
-    std::ignore = start_mutation(a, make_put(fmt::to_string(index), "value"));
-    cluster.run_for(50ms);
+TEST_F(DegradedNodeScenario, NodeIsUpAndSlowWhileItsDiskIsSlow) {
+  for (const Duration latency : {600ms, 90ms}) {
+    slow_down_disk_until_excluded(latency);
+    EXPECT_FALSE(cluster.run_until([&] { return is_eligible(c) || !is_up(c); }, 1min));
+    c.get_disk().get_options() = {};
+    EXPECT_TRUE(cluster.run_until([&] { return is_eligible(c); }, 64s));
   }
+}
+
+class DegradedNodeBeforeFinalization : public DegradedNodeScenario {
+ protected:
+  DegradedNodeBeforeFinalization()
+      : DegradedNodeScenario([](ClusterOptions& options) {
+          enable_reports(options);
+          options.feature_level = kRelease04FeatureLevel;
+        }) {}
+};
+
+TEST_F(DegradedNodeBeforeFinalization, StaysDownWhileItsDiskIsSlow) {
+  slow_down_disk_until_excluded(600ms);
   EXPECT_FALSE(cluster.run_until([&] { return is_up(c); }, 30s));
-  disk = {};
+  c.get_disk().get_options() = {};
   EXPECT_TRUE(cluster.run_until([&] { return is_up(c); }, 4s));
 }
 
-TEST_F(DegradedNodeScenario, NodeStaysDownWhileItsDiskIsSlowOnlyUnderLoad) {
-  SimulatedDiskOptions& disk = c.get_machine().get_disk().get_options();
+TEST_F(DegradedNodeBeforeFinalization, StaysDownWhileItsDiskIsSlowOnlyUnderLoad) {
   for (int round = 0; round < 2; ++round) {
-    disk = {.min_latency = 90ms, .max_latency = 90ms};
-    for (int index = 0; index < 300 && is_up(c); ++index) {
-      std::ignore = start_mutation(a, make_put(fmt::to_string(index), "value"));
-      cluster.run_for(20ms);
-    }
+    slow_down_disk_until_excluded(90ms);
     EXPECT_FALSE(cluster.run_until([&] { return is_up(c); }, 30s));
-    disk = {};
+    c.get_disk().get_options() = {};
     EXPECT_TRUE(cluster.run_until([&] { return is_up(c); }, 3s));
   }
 }
@@ -53,14 +75,14 @@ TEST_F(DegradedNodeScenario, HoldDownEndsOnANetworkWithALongRoundTrip) {
   }
 }
 
-TEST_F(DegradedNodeScenario, NodeWhoseAppendsTimeOutStaysUpIfAllNodesAreSlow) {
+TEST_F(DegradedNodeScenario, NodeWhoseAppendsTimeOutStaysAMemberIfAllNodesAreSlow) {
   const SimulatedDiskOptions busy_disk{.min_latency = 200ms, .max_latency = 200ms};
   a.get_machine().get_disk().get_options() = b.get_machine().get_disk().get_options() = busy_disk;
   for (const Duration latency : {200ms, 600ms}) {
     c.get_machine().get_disk().get_options() = {.min_latency = latency, .max_latency = latency};
     for (int index = 0; index < 100; ++index) {
       std::ignore = start_mutation(a, make_put(fmt::to_string(index), "value"));
-      ASSERT_FALSE(cluster.run_until([&] { return !is_up(c); }, 50ms));
+      ASSERT_FALSE(cluster.run_until([&] { return !is_eligible(c); }, 50ms));
     }
   }
 }

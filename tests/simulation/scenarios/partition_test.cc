@@ -139,7 +139,12 @@ TEST_F(PartialPartition, NodeWithAnUnreachablePortStaysDownUntilItIsRepaired) {
   block_port_for_servers(get_machine(0));
   check_service({0});
   EXPECT_FALSE(is_up(0));
-  EXPECT_EQ(get_epoch().value, initial_epoch.value + 1);
+  // Unanswered appends may mark the node slow before the probes of its links fail.
+  const std::vector<MapPointer> maps = cluster.list_maps_since(initial_epoch);
+  const auto slow_count = std::ranges::count_if(
+      maps, [](const MapPointer& map) { return map->get_liveness(NodeId{0}).is_slow; });
+  EXPECT_LE(slow_count, 1);
+  EXPECT_EQ(get_epoch().value, initial_epoch.value + 1 + slow_count);
   network.heal_partitions();
   EXPECT_TRUE(cluster.run_until([&] { return is_up(0); }, 1500ms));
 }

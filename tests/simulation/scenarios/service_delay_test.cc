@@ -669,7 +669,7 @@ TEST_F(ServiceDelay, LostLargeAppendIsResent) {
 }
 
 // Without all three, their pg has no copy, so the leader would have to mark them up again.
-TEST_F(ServiceDelay, LastSlowDiskOfAPgIsMarkedDownOnlyOnceItsDataIsCopied) {
+TEST_F(ServiceDelay, AllSlowDisksOfAPgAreMarkedSlowAndServeItsReads) {
   options.node_count = options.rack_count = 7;
   options.pool.pg_count = 128;
   start_cluster();
@@ -697,7 +697,7 @@ TEST_F(ServiceDelay, LastSlowDiskOfAPgIsMarkedDownOnlyOnceItsDataIsCopied) {
   EXPECT_LT(finish_puts(), 30'000);
   EXPECT_LE(max_read_latency / 1ms, 100);
   EXPECT_LE(cluster->get_latest_map()->get_epoch().value, epoch.value + slow_ids.size());
-  for (const NodeId id : slow_ids) EXPECT_FALSE(cluster->get_latest_map()->get_liveness(id).is_up);
+  for (const NodeId id : slow_ids) EXPECT_TRUE(cluster->get_latest_map()->get_liveness(id).is_slow);
 }
 
 TEST_F(ServiceDelay, NodeWithoutPeerLinksIsMarkedDownBesideTwoSlowDisks) {
@@ -717,7 +717,9 @@ TEST_F(ServiceDelay, NodeWithoutPeerLinksIsMarkedDownBesideTwoSlowDisks) {
     cluster->get_node(NodeId{id}).get_disk().get_options().enqueue_sync = [] { return 400ms; };
   }
   run_puts();
-  ASSERT_FALSE(is_up(0) || is_up(1));
+  for (const uint32_t id : {0, 1}) {
+    ASSERT_TRUE(cluster->get_latest_map()->get_liveness(NodeId{id}).is_slow);
+  }
   const SimulatedMachine& machine = cluster->get_node(NodeId{2}).get_machine();
   for (const SimulatedNode& node : cluster->get_nodes()) {
     if (&node.get_machine() != &machine)
@@ -745,13 +747,13 @@ TEST_F(ServiceDelay, StalledDiskIsMarkedDownBesideTwoSlowDisks) {
       start_put(*client, fmt::to_string(index));
       cluster->run_for(20ms);
     }
-    EXPECT_FALSE(cluster->get_latest_map()->get_liveness(ids[rank]).is_up) << "rank " << rank;
+    EXPECT_FALSE(cluster->get_latest_map()->is_eligible(ids[rank], Eligibility::UpAndIn))
+        << "rank " << rank;
   }
-  // The leader keeps a slow holder up instead.
   cluster->run_for(10s);
   EXPECT_FALSE(cluster->get_latest_map()->get_liveness(ids[0]).is_up);
-  EXPECT_TRUE(cluster->get_latest_map()->get_liveness(ids[1]).is_up ||
-              cluster->get_latest_map()->get_liveness(ids[2]).is_up);
+  EXPECT_TRUE(cluster->get_latest_map()->get_liveness(ids[1]).is_slow);
+  EXPECT_TRUE(cluster->get_latest_map()->get_liveness(ids[2]).is_slow);
   finish_puts();
 }
 
@@ -912,7 +914,7 @@ TEST_F(ServiceDelay, DisksThatHangForReadsDoNotStopTheRecoveryOfOtherPgs) {
   EXPECT_EQ(missing_count, 0) << "in " << single_copy_pgs.size() << " pgs";
 }
 
-TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
+TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedSlow) {
   options.node_count = 24;
   options.pool.pg_count = 128;
   start_cluster();
@@ -925,7 +927,7 @@ TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
     cluster->run_for(2ms);
   }
   const MapPointer map = cluster->get_latest_map();
-  for (const NodeId id : slow_ids) EXPECT_FALSE(map->get_liveness(id).is_up);
+  for (const NodeId id : slow_ids) EXPECT_TRUE(map->get_liveness(id).is_slow);
   finish_puts();
 }
 

@@ -1,4 +1,3 @@
-#include "unit/known_bug.h"
 #include "unit/monitor/monitor_fixture.h"
 
 namespace reckon {
@@ -18,11 +17,10 @@ class LivenessTest : public MonitorFixture {
     return wait_until([&] { return is_up(id); }, 2min);
   }
 
-  void replace_leader() {
-    const size_t old_leader = wait_for_leader();
-    monitor_machines_[old_leader]->crash();
-    wait_for_leader(old_leader);
-    start_monitor(old_leader);
+  // Nodes 1 and 2 are in two racks.
+  void report_silent_node() {
+    nodes_[1]->report.link_faults =
+        nodes_[2]->report.link_faults = {{kNode, LinkFault::PeerSilent}};
   }
 };
 
@@ -82,36 +80,56 @@ TEST_F(LivenessTest, DelayedHeartbeatsInEveryRackQuadrupleTheTimeoutOfSilentNode
   EXPECT_THAT(collect_down_nodes(400ms), ElementsAre(0, 1, 2));
 }
 
-TEST_F(LivenessTest, ReportsFromTwoRacksMarkTheNodeDownAfterItsLeaseEnds) {
+TEST_F(LivenessTest, ReportsFromTwoRacksMarkTheNodeSlowAfterItsLeaseEnds) {
   nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  EXPECT_LT(wait_until([&] { return is_slow(kNode); }), 1s);
+  EXPECT_FALSE(get_node(kNode).has_lease());
+  EXPECT_THAT(collect_slow_nodes(10s), ElementsAre(0));
+}
+
+TEST_F(LivenessTest, SilentLinksFromTwoRacksMarkTheNodeDownAfterItsLeaseEnds) {
+  report_silent_node();
   EXPECT_LT(wait_until([&] { return !is_up(kNode); }), 1s);
   EXPECT_FALSE(get_node(kNode).has_lease());
   EXPECT_THAT(collect_down_nodes(10s), ElementsAre(0));
 }
 
+TEST_F(LivenessTest, SilentLinksMarkASlowNodeDown) {
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  wait_until([&] { return is_slow(kNode); });
+  report_silent_node();
+  EXPECT_LT(wait_until([&] { return !is_up(kNode); }), 1s);
+}
+
 TEST_F(LivenessTest, BrokenLinkMarksOnlyOneEndDown) {
-  nodes_[1]->report.failing_peers = {NodeId{2}};
-  nodes_[2]->report.failing_peers = {NodeId{1}};
+  nodes_[1]->report.link_faults = {{NodeId{2}, LinkFault::PeerSilent}};
+  nodes_[2]->report.link_faults = {{NodeId{1}, LinkFault::PeerSilent}};
   EXPECT_THAT(collect_down_nodes(30s), ElementsAre(2));
 }
 
-TEST_F(LivenessTest, NodeThatReportsManyPeersIsItselfMarkedDown) {
+TEST_F(LivenessTest, SlowLinkMarksOnlyOneEndSlow) {
+  nodes_[1]->report.failing_peers = {NodeId{2}};
+  nodes_[2]->report.failing_peers = {NodeId{1}};
+  EXPECT_THAT(collect_slow_nodes(90s), ElementsAre(2));
+}
+
+TEST_F(LivenessTest, NodeThatReportsManyPeersIsItselfMarkedSlow) {
   get_node(kNode).report.failing_peers = {NodeId{1}, NodeId{2}, NodeId{4}, NodeId{5}};
-  EXPECT_THAT(collect_down_nodes(30s), ElementsAre(0));
+  EXPECT_THAT(collect_slow_nodes(30s), ElementsAre(0));
 }
 
 TEST_F(LivenessTest, ReporterLosesItsSecondTieBreak) {
   get_node(kNode).report.failing_peers = {NodeId{1}};
-  wait_until([&] { return !is_up(NodeId{1}); });
+  wait_until([&] { return is_slow(NodeId{1}); });
   get_node(kNode).report.failing_peers = {NodeId{2}};
-  EXPECT_THAT(collect_down_nodes(10s), ElementsAre(0, 1));
+  EXPECT_THAT(collect_slow_nodes(10s), ElementsAre(0, 1));
 }
 
 TEST_F(LivenessTest, BriefOrInvalidReportsAreIgnored) {
   get_node(kNode).report.failing_peers = {NodeId{1}};
   simulation_.run_for(500ms);
   get_node(kNode).report.failing_peers = {kNode, NodeId{999}};
-  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  EXPECT_THAT(collect_slow_nodes(5s), IsEmpty());
 }
 
 TEST_F(LivenessTest, NodeIsDownWhileItsDiskIsStalled) {
@@ -129,7 +147,7 @@ TEST_F(LivenessTest, ReportsThroughoutTheClusterMarkNoNodeDown) {
     node->report = {};
     for (uint32_t id = 0; id < kNodeCount; ++id) node->report.failing_peers.push_back(NodeId{id});
   }
-  EXPECT_THAT(collect_down_nodes(10s), IsEmpty());
+  EXPECT_THAT(collect_slow_nodes(10s), IsEmpty());
 }
 
 TEST_F(LivenessTest, ReportsThatMoveThroughTheClusterMarkNoNodeDown) {
@@ -139,8 +157,8 @@ TEST_F(LivenessTest, ReportsThatMoveThroughTheClusterMarkNoNodeDown) {
     node->report.is_disk_stalled = false;
   }
   nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
-  EXPECT_THAT(collect_down_nodes(4s), IsEmpty());
-  EXPECT_THAT(collect_down_nodes(10s), ElementsAre(0));
+  EXPECT_THAT(collect_slow_nodes(4s), IsEmpty());
+  EXPECT_THAT(collect_slow_nodes(10s), ElementsAre(0));
 }
 
 TEST_F(LivenessTest, SlowNodeStaysUpIfWritesNeedItsHost) {
@@ -173,7 +191,7 @@ TEST_F(LivenessTest, HoldDownAndItsExpirySurviveAnElection) {
 TEST_F(LivenessTest, DegradedNodeStaysUpButItsHoldDownDoesNotRun) {
   get_node(kNode).report.latencies.write_latency = 80ms;
   EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
-  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  report_silent_node();
   wait_until([&] { return !is_up(kNode); });
   nodes_[1]->report = nodes_[2]->report = {};
   EXPECT_FALSE(simulation_.run_until([&] { return is_up(kNode); }, 30s));
@@ -196,20 +214,20 @@ TEST_F(LivenessTest, MeasuredFaultWeighsNoMoreThanACrash) {
   }
 }
 
-TEST_F(LivenessTest, ReportedNodeStaysUpWhileItIsBusyButNotWhileItIsStarved) {
+TEST_F(LivenessTest, ReportedNodeIsSlowWhileItIsStarvedButNotWhileItIsBusy) {
   get_node(kNode).report.latencies.queue_delay = 60ms;
   nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
-  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  EXPECT_THAT(collect_slow_nodes(5s), IsEmpty());
   for (FakeNode* node : nodes_) node->report.latencies.queue_delay = 300ms;
-  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  EXPECT_THAT(collect_slow_nodes(5s), IsEmpty());
   for (FakeNode* node : std::span(nodes_).subspan(1)) node->report.latencies = {};
-  EXPECT_THAT(collect_down_nodes(2s), ElementsAre(0));
+  EXPECT_THAT(collect_slow_nodes(2s), ElementsAre(0));
 }
 
 TEST_F(LivenessTest, ReportedNodeStaysUpWhileItsLinkHasAQueue) {
   get_node(kNode).report.latencies.link_delay = 1s;
   nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
-  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  EXPECT_THAT(collect_slow_nodes(5s), IsEmpty());
   nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
   EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
   get_node(kNode).report.latencies = {};
@@ -326,18 +344,6 @@ TEST_F(LivenessTest, NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull) {
   EXPECT_FALSE(simulation_.run_until([&] { return is_up(members[0]); }, 10s));
   get_node(members[0]).report.usage.is_full = true;
   EXPECT_LT(wait_until([&] { return is_up(members[0]); }), 600ms);
-}
-
-// Nodes of release 0.3 seal and copy only from nodes that are up, and a drained one blocks no
-// write.
-TEST_F(LivenessTest, DrainedNodeWithAStalledDiskReturnsIfAPgNeedsIt) {
-  const std::vector<NodeId> members = activate_pg();
-  get_node(members[0]).report.is_disk_stalled = true;
-  wait_until([&] { return !is_up(members[0]); });
-  ASSERT_TRUE(call_leader(ChangeNodesRequest{NodeAction::Drain, {members[0]}}));
-  kill_nodes_until_down({members[1], members[2]});
-  const bool has_returned = simulation_.run_until([&] { return is_up(members[0]); }, 10s);
-  expect_known_bug("SVC-32", [&] { EXPECT_TRUE(has_returned); });
 }
 
 TEST_F(LivenessTest, ReleasedNodeIsDownAgainAsSoonAsItsDiskStalls) {

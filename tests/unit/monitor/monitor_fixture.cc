@@ -44,6 +44,13 @@ void MonitorFixture::start_monitor(size_t index) {
       Monitor::start(options, process, process.get_transport(), process.get_file_system()).value());
 }
 
+void MonitorFixture::replace_leader() {
+  const size_t old_leader = wait_for_leader();
+  monitor_machines_[old_leader]->crash();
+  wait_for_leader(old_leader);
+  start_monitor(old_leader);
+}
+
 size_t MonitorFixture::wait_for_leader(std::optional<size_t> excluded_index) {
   size_t index = 0;
   wait_until([&] {
@@ -100,6 +107,19 @@ std::set<uint32_t> MonitorFixture::collect_down_nodes(Duration duration) {
     return false;
   };
   std::ignore = simulation_.run_until(record_down_nodes, duration);
+  return ids;
+}
+
+std::set<uint32_t> MonitorFixture::collect_slow_nodes(Duration duration) {
+  std::set<uint32_t> ids;
+  const auto record_slow_nodes = [&] {
+    for (uint32_t id = 0; id < nodes_.size(); ++id) {
+      if (!is_up(NodeId{id})) return true;
+      if (is_slow(NodeId{id})) ids.insert(id);
+    }
+    return false;
+  };
+  EXPECT_FALSE(simulation_.run_until(record_slow_nodes, duration)) << "a node is down";
   return ids;
 }
 

@@ -24,6 +24,7 @@ class MonitorFixture : public testing::Test {
   explicit MonitorFixture(uint32_t node_count = kNodeCount);
 
   void start_monitor(size_t index);
+  void replace_leader();
   // Waits for a leader other than `excluded_index`, and returns its index.
   size_t wait_for_leader(std::optional<size_t> excluded_index = {});
   // Returns the newest map among the running monitors.
@@ -37,8 +38,11 @@ class MonitorFixture : public testing::Test {
   SimulatedMachine& get_machine(NodeId id) { return *node_machines_[id.value]; }
   FakeNode& get_node(NodeId id) { return *nodes_[id.value]; }
   bool is_up(NodeId id) { return get_map()->get_liveness(id).is_up; }
+  bool is_slow(NodeId id) { return get_map()->get_liveness(id).is_slow; }
   // Runs for `duration`, and returns the ids of the nodes that were down at any time.
   std::set<uint32_t> collect_down_nodes(Duration duration);
+  // The same for the nodes that were slow. Fails the test if any node is down.
+  std::set<uint32_t> collect_slow_nodes(Duration duration);
 
   // Returns the simulated time until `condition` held. Fails the test after `timeout`.
   Duration wait_until(const std::function<bool()>& condition, Duration timeout = 30s);

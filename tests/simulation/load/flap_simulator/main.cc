@@ -1,5 +1,5 @@
-// Prints the latencies of a full-size cluster on one contended machine, while a rack flaps or the
-// monitors elect a leader. See journal/contended-host.md.
+// Prints the latencies of a full-size cluster on one contended machine, while a rack flaps, the
+// monitors elect a leader or a tenth of the nodes are slow. See journal/contended-host.md.
 
 #include <CLI/CLI.hpp>
 #include <iostream>
@@ -24,6 +24,9 @@ struct FlapOptions {
   bool has_shared_monitor_cores = false;
   bool has_machine_per_node = false;
   unsigned max_steal_ms = 50;
+  double slow_steal_fraction = 0.5;
+  unsigned max_slow_steal_ms = 80;
+  uint32_t max_slow_percent = SlowNodeOptions().max_percent;
   unsigned max_sync_ms = 1;
   unsigned shared_sync_rate = 0;
   unsigned max_latency_us = 500;
@@ -34,6 +37,8 @@ struct FlapOptions {
   unsigned purge_seconds = 600;
   unsigned idle_peering_ms = 1;
   bool prints_events = false;
+
+  bool has_slow_nodes() const { return fault.ends_with("slow"); }
 };
 
 ClusterOptions make_cluster_options(const FlapOptions& flap) {
@@ -48,6 +53,7 @@ ClusterOptions make_cluster_options(const FlapOptions& flap) {
                          .store = kLoadStoreOptions};
   options.node.pg.purge_interval = flap.purge_seconds * 1s;
   options.node.pg.idle_peering_interval = flap.idle_peering_ms * 1ms;
+  options.monitor.slow_nodes.max_percent = flap.max_slow_percent;
   SimulatedCpuOptions cpu = flap.cpu;
   cpu.max_steal_duration = flap.max_steal_ms * 1ms;
   if (flap.has_shared_monitor_cores) {
@@ -63,8 +69,8 @@ ClusterOptions make_cluster_options(const FlapOptions& flap) {
 
 std::vector<SimulatedServer*> select_faulty_servers(SimulatedCluster& cluster,
                                                     std::string_view fault) {
-  if (fault == "none") return {};
   if (fault == "election") return {cluster.find_leader()};
+  if (fault != "pause" && fault != "kill") return {};
   std::vector<SimulatedServer*> servers;
   for (SimulatedNode& node : cluster.get_nodes()) {
     if (node.get_options().rack == "rack0") servers.push_back(&node);
@@ -85,6 +91,20 @@ void start_flapping(SimulatedCluster& cluster, const FlapOptions& flap) {
     }
   }
   cluster.schedule_event(period, [&] { start_flapping(cluster, flap); });
+}
+
+// Gives the `index`th tenth of the nodes the slow steal, and the others the normal one. The next
+// tenth follows after each period if the set moves.
+void select_slow_nodes(SimulatedCluster& cluster, const FlapOptions& flap, uint32_t index) {
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    const bool is_slow = node.get_id().value * 10 / flap.node_count == index % 10;
+    SimulatedCpuOptions& cpu = node.get_machine().get_cpu()->get_options();
+    cpu.steal_fraction = is_slow ? flap.slow_steal_fraction : flap.cpu.steal_fraction;
+    cpu.max_steal_duration = (is_slow ? flap.max_slow_steal_ms : flap.max_steal_ms) * 1ms;
+  }
+  if (flap.fault != "moving-slow") return;
+  cluster.schedule_event(flap.period_seconds * 1s,
+                         [&, index] { select_slow_nodes(cluster, flap, index + 1); });
 }
 
 // Returns the events since the call that had the same `previous_counts`.
@@ -110,6 +130,9 @@ void run_flap(const FlapOptions& flap) {
   std::vector<std::string> details;
   for (unsigned second = 0; second < end_second; ++second) {
     if (second == flap.warmup_seconds) start_flapping(cluster, flap);
+    if (second == (flap.fault == "slow" ? 0 : flap.warmup_seconds) && flap.has_slow_nodes()) {
+      select_slow_nodes(cluster, flap, /*index=*/0);
+    }
     const Duration used_time = cpu.get_used_time();
     const size_t connection_count = cluster.get_network().get_connection_count();
     // The clients open their connections while the rate rises.
@@ -126,7 +149,9 @@ void run_flap(const FlapOptions& flap) {
   }
   std::cout << "after the warm-up: "
             << load.summarize_interval(flap.warmup_seconds * 1s, end_second * 1s)
-            << " marked_down=" << get_event_counts()["monitor_node_marked_down"] << '\n';
+            << " marked_down=" << get_event_counts()["monitor_node_marked_down"]
+            << " marked_slow=" << get_event_counts()["monitor_node_marked_slow"]
+            << " copied_pages=" << get_event_counts()["pg_page_copied"] << '\n';
 }
 
 int run_program(int argument_count, char** arguments) {
@@ -134,8 +159,10 @@ int run_program(int argument_count, char** arguments) {
   app.option_defaults()->always_capture_default();
   FlapOptions flap;
   app.add_option("--seed", flap.seed);
-  app.add_option("--fault", flap.fault, "Pauses or kills a rack, or pauses the monitor leader")
-      ->check(CLI::IsMember({"pause", "kill", "election", "none"}));
+  app.add_option("--fault", flap.fault,
+                 "Pauses or kills a rack, pauses the monitor leader, or slows down a fixed or "
+                 "moving tenth of the nodes")
+      ->check(CLI::IsMember({"pause", "kill", "election", "slow", "moving-slow", "none"}));
   app.add_option("--nodes", flap.node_count)->check(CLI::Range(4, 1000));
   app.add_option("--racks", flap.rack_count)->check(CLI::Range(4, 1000));
   app.add_option("--pgs", flap.pg_count)->check(CLI::PositiveNumber);
@@ -152,6 +179,10 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--steal", flap.cpu.steal_fraction)->check(CLI::Range(0.0, 0.9));
   app.add_option("--steal-ms", flap.max_steal_ms, "The longest interval of steal")
       ->check(CLI::PositiveNumber);
+  app.add_option("--slow-steal", flap.slow_steal_fraction, "As --steal, for the slow nodes")
+      ->check(CLI::Range(0.0, 0.9));
+  app.add_option("--slow-steal-ms", flap.max_slow_steal_ms)->check(CLI::PositiveNumber);
+  app.add_option("--max-slow-percent", flap.max_slow_percent, "As monitor.max_slow_node_percent");
   app.add_option("--sync-ms", flap.max_sync_ms, "The longest disk operation")
       ->check(CLI::PositiveNumber);
   app.add_option("--sync-rate", flap.shared_sync_rate,
@@ -166,6 +197,9 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--idle-peering-ms", flap.idle_peering_ms, "Between two idle pgs that peer");
   app.add_flag("--events", flap.prints_events, "Also prints the event counts of each second");
   CLI11_PARSE(app, argument_count, arguments);
+  if (flap.has_slow_nodes() && !flap.has_machine_per_node) {
+    return app.exit(CLI::RequiresError("--fault " + flap.fault, "--separate"));
+  }
   run_flap(flap);
   return 0;
 }

@@ -1,4 +1,4 @@
-#include "monitor/liveness/slow_node_detector.h"
+#include "monitor/liveness/congestion_detector.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@ namespace {
 
 using Shares = std::map<uint32_t, uint32_t>;
 
-class SlowNodeDetectorTest : public testing::Test {
+class CongestionDetectorTest : public testing::Test {
  protected:
   // Node n sends its heartbeats to monitor n % 2. Returns the diverted shares by node.
   Shares run_for(Duration duration) {
@@ -16,7 +16,8 @@ class SlowNodeDetectorTest : public testing::Test {
       for (uint32_t id = 0; id < round_trip_times.size(); ++id) {
         detector_.record_heartbeat(
             NodeId{id}, ConnectionId{id % 2},
-            {.round_trip_time = round_trip_times[id], .link_delay = link_delay});
+            {.latencies = {.round_trip_time = round_trip_times[id], .link_delay = link_delay},
+             .cpu = CpuReport{.stalled_percent = stalled_percent}});
       }
       const std::vector<SlowNode>& nodes = detector_.list_slow_nodes(time_);
       EXPECT_TRUE(std::ranges::is_sorted(nodes, {}, &SlowNode::id));
@@ -31,30 +32,31 @@ class SlowNodeDetectorTest : public testing::Test {
 
   std::vector<Duration> round_trip_times = std::vector<Duration>(10, 10ms);
   Duration link_delay{};
+  uint32_t stalled_percent = 0;
 
  private:
-  SlowNodeDetector detector_;
+  CongestionDetector detector_;
   MonotonicTime time_;
 };
 
-TEST_F(SlowNodeDetectorTest, DivertsReadsGraduallyAndReturnsThemSlowly) {
+TEST_F(CongestionDetectorTest, DivertsReadsGraduallyAndReturnsThemSlowly) {
   round_trip_times[3] = 200ms;
   round_trip_times[4] = 30ms;
-  EXPECT_EQ(run_for(250ms), (Shares{{3, SlowNodeDetector::kShareIncrease}}));
+  EXPECT_EQ(run_for(250ms), (Shares{{3, CongestionDetector::kShareIncrease}}));
   EXPECT_EQ(run_for(3s), (Shares{{3, SlowNode::kWholeShare}}));
   round_trip_times[3] = 10ms;
   EXPECT_EQ(run_for(16s), (Shares{{3, SlowNode::kWholeShare / 2}}));
   EXPECT_EQ(run_for(16s), Shares());
 }
 
-TEST_F(SlowNodeDetectorTest, RoundTripsAcrossAnOutageMakeNoNodeSlow) {
+TEST_F(CongestionDetectorTest, RoundTripsAcrossAnOutageMakeNoNodeSlow) {
   round_trip_times[3] = 2s;
   record_returning_node(3);
-  EXPECT_EQ(run_for(SlowNodeDetector::kReturnDuration), Shares());
+  EXPECT_EQ(run_for(CongestionDetector::kReturnDuration), Shares());
   EXPECT_TRUE(run_for(1s).contains(3));
 }
 
-TEST_F(SlowNodeDetectorTest, LinkDelayRisesAtOnceAndFallsGradually) {
+TEST_F(CongestionDetectorTest, LinkDelayRisesAtOnceAndFallsGradually) {
   round_trip_times[3] = 200ms;
   link_delay = 160ms;
   run_for(200ms);
@@ -64,18 +66,26 @@ TEST_F(SlowNodeDetectorTest, LinkDelayRisesAtOnceAndFallsGradually) {
   EXPECT_EQ(get_listed_link_delay(), 140ms);
 }
 
-TEST_F(SlowNodeDetectorTest, SlowMonitorMakesNoNodeSlow) {
+TEST_F(CongestionDetectorTest, NodeWithStallsIsListedOnlyIfItsLinkHasAQueue) {
+  round_trip_times[3] = 200ms;
+  stalled_percent = 30;
+  EXPECT_EQ(run_for(3s), Shares());
+  link_delay = 100ms;
+  EXPECT_TRUE(run_for(1s).contains(3));
+}
+
+TEST_F(CongestionDetectorTest, SlowMonitorMakesNoNodeSlow) {
   for (size_t id = 0; id < round_trip_times.size(); id += 2) round_trip_times[id] = 200ms;
   EXPECT_EQ(run_for(3s), Shares());
 }
 
-TEST_F(SlowNodeDetectorTest, LongListKeepsTheLargestShares) {
+TEST_F(CongestionDetectorTest, LongListKeepsTheLargestShares) {
   round_trip_times.assign(1000, 10ms);
   round_trip_times[999] = 200ms;
   run_for(3s);
   std::fill_n(round_trip_times.begin(), 300, 200ms);
   const Shares shares = run_for(1s);
-  EXPECT_EQ(shares.size(), SlowNodeDetector::kMaxCount);
+  EXPECT_EQ(shares.size(), CongestionDetector::kMaxCount);
   EXPECT_TRUE(shares.contains(999));
 }
 

@@ -1,0 +1,155 @@
+#include "unit/monitor/monitor_fixture.h"
+
+namespace reckon {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr NodeId kNode{0};
+
+// Three racks of four nodes, of which two may be slow.
+class SlowNodeTest : public MonitorFixture {
+ protected:
+  explicit SlowNodeTest(uint32_t node_count = 12) : MonitorFixture(node_count) {
+    for (uint32_t id = 0; id < node_count; ++id) set_stalled_percent(id, 2);
+    simulation_.run_for(1s);
+  }
+
+  void set_stalled_percent(uint32_t id, uint32_t percent) {
+    nodes_[id]->report.cpu = {.stalled_percent = percent, .busy_percent = 15, .has_traffic = true};
+  }
+
+  Duration mark_slow(uint32_t id) {
+    set_stalled_percent(id, 45);
+    return wait_until([&] { return is_slow(NodeId{id}); });
+  }
+
+  // Returns for how long a node is slow that shows no symptom without load.
+  Duration measure_slow_period() {
+    mark_slow(0);
+    set_stalled_percent(0, 2);
+    return wait_until([&] { return !is_slow(kNode); }, 10min);
+  }
+};
+
+TEST_F(SlowNodeTest, StalledNodeIsMarkedSlowWhenItsLeaseHasExpired) {
+  EXPECT_LT(mark_slow(0), 700ms);
+  EXPECT_FALSE(
+      simulation_.run_until([&] { return get_node(kNode).has_lease() || !is_slow(kNode); }, 3min));
+  EXPECT_TRUE(get_map()->get_liveness(kNode).is_in);
+}
+
+TEST_F(SlowNodeTest, BriefStallsMarkNoNode) {
+  set_stalled_percent(0, 45);
+  simulation_.run_for(120ms);
+  set_stalled_percent(0, 2);
+  EXPECT_THAT(collect_slow_nodes(5s), IsEmpty());
+  EXPECT_TRUE(get_node(kNode).has_lease());
+}
+
+TEST_F(SlowNodeTest, ThresholdIsRelativeToTheMedian) {
+  for (uint32_t id = 0; id < 12; ++id) set_stalled_percent(id, 40 + id);
+  EXPECT_THAT(collect_slow_nodes(5s), IsEmpty());
+  set_stalled_percent(0, 70);
+  EXPECT_THAT(collect_slow_nodes(5s), ElementsAre(0));
+}
+
+TEST_F(SlowNodeTest, NoisyReportsMarkOnlyANodeWhoseMeanIsHigh) {
+  for (uint32_t round = 0; round < 40; ++round) {
+    for (uint32_t id = 0; id < 12; ++id) set_stalled_percent(id, 4 * ((id * 5 + round * 7) % 12));
+    set_stalled_percent(0, 44);
+    simulation_.run_for(500ms);
+  }
+  EXPECT_THAT(collect_slow_nodes(100ms), ElementsAre(0));
+}
+
+TEST_F(SlowNodeTest, NodeWithoutTrafficOrWithAHotKeyIsNotMarked) {
+  nodes_[0]->report.cpu = {.stalled_percent = 45};
+  nodes_[1]->report.cpu = {.stalled_percent = 45, .busy_percent = 50, .has_traffic = true};
+  EXPECT_THAT(collect_slow_nodes(5s), IsEmpty());
+}
+
+TEST_F(SlowNodeTest, NoNodeIsMarkedWhileASubstituteMayBeFull) {
+  nodes_[3]->report.usage.is_full = true;
+  set_stalled_percent(0, 45);
+  EXPECT_THAT(collect_slow_nodes(5s), IsEmpty());
+}
+
+TEST_F(SlowNodeTest, AtMostAFifthIsMarkedWorstFirst) {
+  for (uint32_t id = 0; id < 5; ++id) set_stalled_percent(id, 30 + 10 * id);
+  // The first evaluation may precede some of the reports.
+  const std::set<uint32_t> ids = collect_slow_nodes(1min);
+  EXPECT_EQ(ids.size(), 2);
+  EXPECT_TRUE(ids.contains(4));
+}
+
+TEST_F(SlowNodeTest, RecoveredNodeReturnsEarlyOnlyAtTheLimit) {
+  for (const uint32_t id : {0, 1}) mark_slow(id);
+  set_stalled_percent(0, 2);
+  EXPECT_FALSE(simulation_.run_until([&] { return !is_slow(kNode); }, 10s));
+  EXPECT_LT(mark_slow(2), 700ms);
+  EXPECT_THAT(collect_slow_nodes(1s), ElementsAre(1, 2));
+}
+
+TEST_F(SlowNodeTest, PeriodDoublesWithEachRecurrenceAndSurvivesAnElection) {
+  // The mean of the stalls takes up to 2.5 s to decay.
+  for (const Duration period : {30s, 60s, 120s}) {
+    EXPECT_NEAR(measure_slow_period() / 1.0s, period / 1.0s + 1, 1.5);
+    replace_leader();
+  }
+  simulation_.run_for(250s);
+  EXPECT_NEAR(measure_slow_period() / 1.0s, 31, 1.5);
+}
+
+TEST_F(SlowNodeTest, ReportedNodeStaysSlowWhileItsDiskIsSlow) {
+  get_node(kNode).report.latencies.write_latency = 80ms;
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  wait_until([&] { return is_slow(kNode); });
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {};
+  EXPECT_FALSE(simulation_.run_until([&] { return !is_slow(kNode); }, 2min));
+  get_node(kNode).report.latencies = {};
+  EXPECT_NEAR(wait_until([&] { return !is_slow(kNode); }, 1min) / 1.0s, 30, 1);
+}
+
+TEST_F(SlowNodeTest, SlowNodeIsDownOnlyAfterALongerSilence) {
+  mark_slow(0);
+  get_machine(kNode).get_process().pause();
+  EXPECT_NEAR(wait_until([&] { return !is_up(kNode); }) / 1ms, 2100, 150);
+  EXPECT_FALSE(is_slow(kNode));
+}
+
+// Three racks of two nodes.
+class SmallClusterSlowNodeTest : public SlowNodeTest {
+ protected:
+  SmallClusterSlowNodeTest() : SlowNodeTest(6) {}
+};
+
+TEST_F(SmallClusterSlowNodeTest, LastNodeOfARackReturnsInTheEpochOfTheFailure) {
+  mark_slow(0);
+  kill_nodes_until_down({NodeId{3}});
+  EXPECT_FALSE(is_slow(kNode));
+  EXPECT_LT(wait_until([&] { return get_node(kNode).has_lease(); }), 400ms);
+  EXPECT_FALSE(simulation_.run_until([&] { return is_slow(kNode); }, 10s));
+}
+
+TEST_F(SmallClusterSlowNodeTest, ReportedNodeReturnsInTheEpochThatNeedsItsHost) {
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  wait_until([&] { return is_slow(kNode); });
+  kill_nodes_until_down({NodeId{3}});
+  kill_nodes_until_down({NodeId{4}});
+  EXPECT_TRUE(is_slow(kNode));
+  ASSERT_TRUE(call_leader(ChangeNodesRequest{NodeAction::Drain, {NodeId{5}}}));
+  EXPECT_FALSE(is_slow(kNode));
+  EXPECT_FALSE(simulation_.run_until([&] { return is_slow(kNode); }, 10s));
+}
+
+TEST_F(SmallClusterSlowNodeTest, NodeReturnsForANewPoolThatNeedsIt) {
+  kill_nodes_until_down({NodeId{5}});
+  mark_slow(0);
+  ASSERT_TRUE(call_leader(CreatePoolRequest{.name = "wide", .pg_count = 1, .replica_count = 5}));
+  EXPECT_FALSE(is_slow(kNode));
+}
+
+}  // namespace
+}  // namespace reckon
