@@ -5,12 +5,14 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <semaphore>
 
 #include "cli/command_groups.h"
 #include "cli/object_argument.h"
 #include "common/local_file.h"
 #include "gateway/payload/digest.h"
 #include "http/text_encoding.h"
+#include "net/thread_pool.h"
 #include "reckon/client.h"
 
 namespace reckon {
@@ -85,14 +87,27 @@ Result<uint64_t> copy_to_writer(InputFile& input, ObjectWriter& writer, gateway:
     return make_error(ErrorCode::InvalidArgument, "the file has {} bytes; the limit is {} GiB",
                       total_bytes, kMaxPutSize / kGiB);
   }
+  // MD5 is slower than the transfer, so it has a thread that never waits for the next piece.
+  constexpr ptrdiff_t kMaxUnhashedCount = 8;
+  std::counting_semaphore<kMaxUnhashedCount> free_slots(kMaxUnhashedCount);
+  net::ThreadPool hash_thread(1);
   ProgressLine progress;
   for (uint64_t done_bytes = 0;;) {
     const Result<Bytes> data = input.read(kMiB);
     RECKON_RETURN_IF_ERROR(data);
-    RECKON_RETURN_IF_ERROR(writer.write(*data));
-    hasher.add_data(data->view());
     done_bytes += data->size();
-    if (data->size() < kMiB) return done_bytes;
+    if (data->size() < kMiB) {
+      RECKON_RETURN_IF_ERROR(writer.write(*data));
+      hash_thread.wait_until_idle();
+      hasher.add_data(data->view());
+      return done_bytes;
+    }
+    free_slots.acquire();
+    hash_thread.submit([&, piece = *data] {
+      hasher.add_data(piece.view());
+      free_slots.release();
+    });
+    RECKON_RETURN_IF_ERROR(writer.write(*data));
     show_transfer_progress(progress, done_bytes, total_bytes);
   }
 }
