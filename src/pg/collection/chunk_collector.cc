@@ -150,7 +150,7 @@ Task<void> ChunkCollector::scan_markers(PoolId pool, KeySpace space) {
 
 Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key, ObjectVersion version) {
   const std::vector<PendingCheck> checks{{pg, {{marker_key, version}}}};
-  if ((co_await confirm_checks(checks)).empty()) co_return;
+  if ((co_await confirm_deletions(checks)).empty()) co_return;
   RECKON_COUNT_EVENT("pg_upload_expired");
   // The condition lets a concurrent renewal win.
   const Condition is_unchanged{.kind = ConditionKind::HasVersion, .version = version};
@@ -316,7 +316,7 @@ Task<void> ChunkCollector::delete_batch(std::vector<ClosedUpload> uploads) {
   std::vector<PendingCheck> checks;
   checks.reserve(uploads.size());
   for (const ClosedUpload& upload : uploads) checks.push_back(co_await make_check(upload));
-  const std::set<size_t> confirmed_indexes = co_await confirm_checks(checks);
+  const std::set<size_t> confirmed_indexes = co_await confirm_deletions(std::move(checks));
   for (size_t index = 0; index < uploads.size(); ++index) {
     if (confirmed_indexes.contains(index)) {
       co_await deletions_.start_task(delete_unreferenced_keys(std::move(uploads[index])));
@@ -326,7 +326,7 @@ Task<void> ChunkCollector::delete_batch(std::vector<ClosedUpload> uploads) {
   }
 }
 
-Task<ChunkCollector::PendingCheck> ChunkCollector::make_check(const ClosedUpload& upload) {
+Task<PendingCheck> ChunkCollector::make_check(const ClosedUpload& upload) {
   if (const std::optional<ExtentId> id = upload.abandoned_extent) {
     // A completion may have referenced the extent, and had its commit record collected.
     co_return PendingCheck{upload.pg,
@@ -347,26 +347,11 @@ Task<ChunkCollector::PendingCheck> ChunkCollector::make_check(const ClosedUpload
                          {{extent.part_key, part_version}, extent.commit_record, upload.manifest}};
 }
 
-Task<std::set<size_t>> ChunkCollector::confirm_checks(const std::vector<PendingCheck>& pending) {
-  std::vector<Future<Result<PgView>>> barriers(pending.size());
-  for (size_t index = 0; index < pending.size(); ++index) {
-    host_.pass_read_barrier(pending[index].pg, pending[index].versions.front().key,
-                            make_deferred_callback(context_.scheduler, barriers[index]));
-  }
-  std::vector<VersionCheck> checks;
-  checks.reserve(pending.size());
-  for (size_t index = 0; index < pending.size(); ++index) {
-    // The default view has no member to confirm it.
-    checks.push_back({(co_await barriers[index]).value_or(PgView()), pending[index].versions});
-  }
-  const std::vector<size_t> counts = co_await count_confirmations(context_, checks);
-  std::set<size_t> confirmed_indexes;
-  for (size_t index = 0; index < checks.size(); ++index) {
-    if (counts[index] > 0 && counts[index] == checks[index].view.record.writable.members.size()) {
-      confirmed_indexes.insert(index);
-    } else {
-      RECKON_COUNT_EVENT("pg_collection_postponed");
-    }
+Task<std::set<size_t>> ChunkCollector::confirm_deletions(std::vector<PendingCheck> checks) {
+  const size_t check_count = checks.size();
+  std::set<size_t> confirmed_indexes = co_await confirm_checks(host_, std::move(checks));
+  for (size_t count = confirmed_indexes.size(); count < check_count; ++count) {
+    RECKON_COUNT_EVENT("pg_collection_postponed");
   }
   co_return confirmed_indexes;
 }

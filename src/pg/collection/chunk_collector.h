@@ -3,8 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "pg/host/pg_host.h"
-#include "protocol/confirmation_messages.h"
+#include "pg/host/confirmed_mutation.h"
 #include "runtime/task_window.h"
 
 namespace reckon {
@@ -47,11 +46,6 @@ class ChunkCollector {
     std::string make_prefix() const;
   };
 
-  struct PendingCheck {
-    PgId pg;
-    std::vector<ExpectedVersion> versions;
-  };
-
   void handle_replaced_manifest(PgId pg, std::string_view key);
   void add_candidate(PoolId pool, uint64_t key_hash, bool examines_parts);
   Task<void> scan_chunks_periodically();
@@ -75,7 +69,7 @@ class ChunkCollector {
   Task<void> delete_batch(std::vector<ClosedUpload> uploads);
   Task<PendingCheck> make_check(const ClosedUpload& upload);
   // Returns the indexes of the checks that all R members confirm.
-  Task<std::set<size_t>> confirm_checks(const std::vector<PendingCheck>& pending);
+  Task<std::set<size_t>> confirm_deletions(std::vector<PendingCheck> checks);
   Task<void> delete_unreferenced_keys(ClosedUpload upload);
 
   // Each returns the next page of `range` and advances `range.start_key` past it. A page is empty

@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "pg/holders/copy_count.h"
 #include "pg/holders/store_scan.h"
+#include "pg/peering/member_selection.h"
 #include "protocol/large_object.h"
 
 namespace reckon {
@@ -10,12 +11,6 @@ namespace {
 
 // Each takes a step in every iteration of the event loop.
 constexpr size_t kMaxHolderScanCount = 4;
-
-bool is_usage_reporter(const ActivationContext& active) {
-  if (!active.has_whole_history()) return needs_usage_meter(active);
-  return active.is_primary() ||
-         !has_recorded_history(active.replica.get_record(), active.activation.members.front());
-}
 
 }  // namespace
 
@@ -54,9 +49,9 @@ std::vector<const ActivationContext*> UsageSampler::list_activations(
   for (const PoolInfo& pool : context_.map->get_pools()) {
     if (pool.quota_bytes == 0 && !pending_pools.contains(pool.id)) continue;
     for (const PgId id : pgs_.list_pool_pgs(pool.id)) {
-      const ActiveMember* const member = pgs_.find_pg(id)->get_membership().get_active_member();
-      if (member != nullptr && is_usage_reporter(member->get_context())) {
-        activations.push_back(&member->get_context());
+      Pg* const pg = pgs_.find_pg(id);
+      if (is_selected_member(pg, context_.self, MemberSelection::PrimaryOrAllComplete)) {
+        activations.push_back(&pg->get_membership().get_active_member()->get_context());
       }
     }
   }
