@@ -1,7 +1,7 @@
 #include "monitor/admin/cluster_admin_service.h"
 
 #include "monitor/admin/key_users.h"
-#include "monitor/admin/names.h"
+#include "monitor/state/names.h"
 #include "monitor/state/suspended_access.h"
 
 namespace reckon {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/admin/change_executor.h"
+#include "monitor/state/change_executor.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {

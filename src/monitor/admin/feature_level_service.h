@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/admin/change_executor.h"
+#include "monitor/state/change_executor.h"
 #include "protocol/feature_level_messages.h"
 
 namespace reckon {

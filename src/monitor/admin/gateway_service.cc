@@ -1,7 +1,7 @@
 #include "monitor/admin/gateway_service.h"
 
-#include "monitor/admin/names.h"
 #include "monitor/state/lifecycle_edits.h"
+#include "monitor/state/names.h"
 #include "monitor/state/suspended_access.h"
 
 namespace reckon {

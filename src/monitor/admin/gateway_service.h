@@ -1,7 +1,7 @@
 #pragma once
 
-#include "monitor/admin/change_executor.h"
 #include "monitor/admin/propagation_service.h"
+#include "monitor/state/change_executor.h"
 
 namespace reckon {
 

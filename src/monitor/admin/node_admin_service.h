@@ -1,8 +1,8 @@
 #pragma once
 
-#include "monitor/admin/change_executor.h"
 #include "monitor/admin/scan_queue.h"
 #include "monitor/liveness/liveness_service.h"
+#include "monitor/state/change_executor.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {

@@ -3,8 +3,8 @@
 #include <bit>
 
 #include "map/zone_rules.h"
-#include "monitor/admin/names.h"
 #include "monitor/pools/pg_limit.h"
+#include "monitor/state/names.h"
 
 namespace reckon {
 namespace {

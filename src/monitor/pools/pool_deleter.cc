@@ -1,8 +1,8 @@
 #include "monitor/pools/pool_deleter.h"
 
-#include "monitor/admin/names.h"
 #include "monitor/pools/emptiness_check.h"
 #include "monitor/pools/pool_fence.h"
+#include "monitor/state/names.h"
 #include "runtime/backoff.h"
 
 namespace reckon {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "monitor/admin/change_executor.h"
 #include "monitor/liveness/liveness_service.h"
+#include "monitor/state/change_executor.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {

@@ -2,8 +2,8 @@
 
 #include "map/feature_level.h"
 #include "map/pg_layout.h"
-#include "monitor/admin/names.h"
 #include "monitor/node_caller.h"
+#include "monitor/state/names.h"
 
 namespace reckon {
 namespace {

@@ -1,4 +1,4 @@
-#include "monitor/admin/names.h"
+#include "monitor/state/names.h"
 
 #include <absl/strings/ascii.h>
 

@@ -1,4 +1,4 @@
-#include "monitor/admin/change_executor.h"
+#include "monitor/state/change_executor.h"
 
 #include <spdlog/spdlog.h>
 
