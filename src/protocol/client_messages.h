@@ -165,7 +165,7 @@ struct Condition {
 };
 
 // Describes the S3 request behind a mutation that a gateway has made conditional on the version of
-// its key; see gateway/payload/fenced_commit.h. Nodes of 0.3 ignore it.
+// its key; see gateway/request/fenced_commit.h. Nodes of 0.3 ignore it.
 //
 // The gateway's condition is the last. Its kind Absent means AbsentSince, which 0.2 would refuse.
 struct WriteFence {

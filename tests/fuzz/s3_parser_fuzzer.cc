@@ -3,8 +3,8 @@
 
 #include "fuzz/fuzz_target.h"
 #include "gateway/auth/scoped_token.h"
-#include "gateway/operations/preconditions.h"
 #include "gateway/payload/aws_chunked_decoder.h"
+#include "gateway/request/preconditions.h"
 #include "gateway/s3/cors.h"
 #include "gateway/s3/xml_requests.h"
 

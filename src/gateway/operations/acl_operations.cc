@@ -1,7 +1,7 @@
-#include "gateway/auth/bucket_access.h"
-#include "gateway/auth/public_access.h"
 #include "gateway/operations/operations.h"
-#include "gateway/payload/object_writing.h"
+#include "gateway/request/bucket_access.h"
+#include "gateway/request/object_writing.h"
+#include "gateway/request/public_access.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 

@@ -1,9 +1,9 @@
 #include <set>
 
 #include "client/stored_object.h"
-#include "gateway/auth/public_access.h"
-#include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
+#include "gateway/request/object_headers.h"
+#include "gateway/request/public_access.h"
 
 namespace reckon::gateway {
 namespace {

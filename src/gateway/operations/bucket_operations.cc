@@ -1,10 +1,10 @@
 #include <absl/strings/ascii.h>
 #include <arpa/inet.h>
 
-#include "gateway/auth/bucket_access.h"
-#include "gateway/auth/public_access.h"
 #include "gateway/operations/operations.h"
-#include "gateway/payload/object_stream.h"
+#include "gateway/request/bucket_access.h"
+#include "gateway/request/object_stream.h"
+#include "gateway/request/public_access.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 #include "protocol/admin_messages.h"

@@ -1,7 +1,7 @@
 #include "client/object_requests.h"
 #include "gateway/operations/operations.h"
-#include "gateway/payload/fenced_commit.h"
-#include "gateway/payload/object_writing.h"
+#include "gateway/request/fenced_commit.h"
+#include "gateway/request/object_writing.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 

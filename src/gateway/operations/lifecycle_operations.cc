@@ -1,5 +1,5 @@
-#include "gateway/auth/bucket_access.h"
 #include "gateway/operations/operations.h"
+#include "gateway/request/bucket_access.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 #include "http/text_encoding.h"

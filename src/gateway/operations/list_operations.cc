@@ -1,7 +1,7 @@
 #include "client/key_lister.h"
 #include "client/upload_lister.h"
-#include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
+#include "gateway/request/object_headers.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 

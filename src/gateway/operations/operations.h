@@ -2,7 +2,7 @@
 
 // The S3 operations. routes.cc selects and authorizes them.
 
-#include "gateway/s3/s3_request.h"
+#include "gateway/request/s3_request.h"
 
 namespace reckon::gateway {
 

@@ -1,6 +1,6 @@
 #include "gateway/operations/part_selection.h"
 
-#include "gateway/operations/object_headers.h"
+#include "gateway/request/object_headers.h"
 #include "http/text_encoding.h"
 #include "protocol/object.h"
 

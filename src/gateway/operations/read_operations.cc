@@ -1,11 +1,11 @@
 #include <numeric>
 
 #include "client/stored_object.h"
-#include "gateway/auth/public_access.h"
-#include "gateway/operations/md5_metadata.h"
-#include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
-#include "gateway/payload/object_stream.h"
+#include "gateway/request/md5_metadata.h"
+#include "gateway/request/object_headers.h"
+#include "gateway/request/object_stream.h"
+#include "gateway/request/public_access.h"
 
 namespace reckon::gateway {
 namespace {

@@ -1,5 +1,5 @@
 #include "gateway/operations/operations.h"
-#include "gateway/payload/object_writing.h"
+#include "gateway/request/object_writing.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 

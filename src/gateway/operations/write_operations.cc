@@ -1,9 +1,9 @@
 #include "client/stored_object.h"
-#include "gateway/auth/public_access.h"
-#include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
-#include "gateway/payload/fenced_commit.h"
-#include "gateway/payload/object_writing.h"
+#include "gateway/request/fenced_commit.h"
+#include "gateway/request/object_headers.h"
+#include "gateway/request/object_writing.h"
+#include "gateway/request/public_access.h"
 #include "gateway/s3/object_tags.h"
 
 namespace reckon::gateway {

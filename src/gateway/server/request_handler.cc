@@ -1,7 +1,7 @@
 #include "gateway/server/request_handler.h"
 
 #include "gateway/auth/authorized_body.h"
-#include "gateway/auth/bucket_access.h"
+#include "gateway/request/bucket_access.h"
 #include "gateway/s3/cors.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"

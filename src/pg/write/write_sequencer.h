@@ -9,7 +9,7 @@
 namespace reckon {
 
 // The stage of a primary that orders the writes of a key by the start times of their requests. It
-// is the node's half of gateway/payload/write_order.h, and the only user of a WriteFence.
+// is the node's half of gateway/request/write_order.h, and the only user of a WriteFence.
 //
 // A mutation that is no client's write, such as an expiry, neither waits nor changes the order.
 class WriteSequencer {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "gateway/auth/public_access.h"
+#include "gateway/request/public_access.h"
 
 namespace reckon::gateway {
 namespace {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "gateway/operations/object_headers.h"
-#include "gateway/operations/preconditions.h"
+#include "gateway/request/object_headers.h"
+#include "gateway/request/preconditions.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 #include "http/text_encoding.h"

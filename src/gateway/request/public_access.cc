@@ -1,4 +1,4 @@
-#include "gateway/auth/public_access.h"
+#include "gateway/request/public_access.h"
 
 #include "gateway/s3/object_tags.h"
 

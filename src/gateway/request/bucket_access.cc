@@ -1,4 +1,4 @@
-#include "gateway/auth/bucket_access.h"
+#include "gateway/request/bucket_access.h"
 
 #include "client/pool_name.h"
 #include "protocol/object_settings.h"

@@ -1,4 +1,4 @@
-#include "gateway/s3/s3_request.h"
+#include "gateway/request/s3_request.h"
 
 namespace reckon::gateway {
 namespace {

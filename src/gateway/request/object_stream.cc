@@ -1,4 +1,4 @@
-#include "gateway/payload/object_stream.h"
+#include "gateway/request/object_stream.h"
 
 #include "client/stream_reader.h"
 #include "common/event_counter.h"

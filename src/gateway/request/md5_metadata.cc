@@ -1,7 +1,7 @@
-#include "gateway/operations/md5_metadata.h"
+#include "gateway/request/md5_metadata.h"
 
-#include "gateway/operations/object_headers.h"
-#include "gateway/payload/object_stream.h"
+#include "gateway/request/object_headers.h"
+#include "gateway/request/object_stream.h"
 
 namespace reckon::gateway {
 namespace {

@@ -4,7 +4,7 @@
 // MD5, `rclone sync --checksum` compares only sizes. With a wrong one it rejects the object, and
 // clients such as s3fs send the metadata of an object back with new content.
 
-#include "gateway/s3/s3_request.h"
+#include "gateway/request/s3_request.h"
 
 namespace reckon::gateway {
 

@@ -7,7 +7,7 @@
 // sends after closing the connection changes the version, so the abandoned one commits before it or
 // never. See journal/abandoned-requests.md.
 
-#include "gateway/payload/write_order.h"
+#include "gateway/request/write_order.h"
 
 namespace reckon::gateway {
 

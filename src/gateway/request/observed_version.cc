@@ -1,4 +1,4 @@
-#include "gateway/payload/observed_version.h"
+#include "gateway/request/observed_version.h"
 
 namespace reckon::gateway {
 

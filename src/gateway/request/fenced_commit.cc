@@ -1,4 +1,4 @@
-#include "gateway/payload/fenced_commit.h"
+#include "gateway/request/fenced_commit.h"
 
 #include "client/stored_object.h"
 #include "common/event_counter.h"

@@ -2,7 +2,7 @@
 
 // What a gateway knows about the version that a write would replace.
 
-#include "gateway/s3/s3_request.h"
+#include "gateway/request/s3_request.h"
 
 namespace reckon::gateway {
 

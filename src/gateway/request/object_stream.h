@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/upload.h"
-#include "gateway/operations/preconditions.h"
-#include "gateway/s3/s3_request.h"
+#include "gateway/request/preconditions.h"
+#include "gateway/request/s3_request.h"
 
 namespace reckon::gateway {
 

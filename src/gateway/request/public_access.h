@@ -2,7 +2,7 @@
 
 // Anybody may read an object if its bucket is public and the object was not sent as private.
 
-#include "gateway/s3/s3_request.h"
+#include "gateway/request/s3_request.h"
 #include "protocol/object_settings.h"
 
 namespace reckon::gateway {

@@ -1,8 +1,8 @@
-#include "gateway/operations/object_headers.h"
+#include "gateway/request/object_headers.h"
 
 #include <absl/strings/ascii.h>
 
-#include "gateway/auth/public_access.h"
+#include "gateway/request/public_access.h"
 #include "gateway/s3/object_tags.h"
 #include "http/text_encoding.h"
 

@@ -3,8 +3,8 @@
 // A bucket is a pool. See journal/s3-buckets.md.
 
 #include "gateway/auth/gateway_confirmation.h"
-#include "gateway/payload/fenced_commit.h"
-#include "gateway/s3/s3_request.h"
+#include "gateway/request/fenced_commit.h"
+#include "gateway/request/s3_request.h"
 
 namespace reckon::gateway {
 
@@ -51,7 +51,7 @@ Task<Result<void>> change_bucket(const S3Request& request, Change change) {
   co_return {};
 }
 
-// Applies `update` to the bucket of `request`, fenced as gateway/payload/fenced_commit.h describes.
+// Applies `update` to the bucket of `request`, fenced as gateway/request/fenced_commit.h describes.
 Task<Result<void>> update_bucket(const S3Request& request, UpdateBucketRequest update);
 
 // Returns whether x-amz-acl is "public-read" rather than "private", or nothing if it is absent.

@@ -1,8 +1,8 @@
-#include "gateway/payload/write_order.h"
+#include "gateway/request/write_order.h"
 
 #include <absl/hash/hash.h>
 
-#include "gateway/payload/object_writing.h"
+#include "gateway/request/object_writing.h"
 #include "protocol/tombstone_age.h"
 
 namespace reckon::gateway {

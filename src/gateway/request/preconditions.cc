@@ -1,8 +1,8 @@
-#include "gateway/operations/preconditions.h"
+#include "gateway/request/preconditions.h"
 
 #include <absl/strings/str_replace.h>
 
-#include "gateway/operations/object_headers.h"
+#include "gateway/request/object_headers.h"
 #include "http/text_encoding.h"
 
 namespace reckon::gateway {

@@ -3,9 +3,9 @@
 // The steps that puts, copies, deletes and multipart uploads share.
 
 #include "client/stream_writer.h"
-#include "gateway/payload/fenced_commit.h"
-#include "gateway/payload/object_stream.h"
-#include "gateway/s3/s3_request.h"
+#include "gateway/request/fenced_commit.h"
+#include "gateway/request/object_stream.h"
+#include "gateway/request/s3_request.h"
 
 namespace reckon::gateway {
 

@@ -10,7 +10,7 @@
 // request, a streaming upload, a close cancels nothing by itself. The write may then replace only
 // those that began before its arrival.
 
-#include "gateway/payload/observed_version.h"
+#include "gateway/request/observed_version.h"
 
 namespace reckon::gateway {
 

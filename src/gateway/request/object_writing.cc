@@ -1,10 +1,10 @@
-#include "gateway/payload/object_writing.h"
+#include "gateway/request/object_writing.h"
 
 #include "gateway/auth/authorized_body.h"
-#include "gateway/auth/bucket_access.h"
-#include "gateway/auth/public_access.h"
-#include "gateway/operations/md5_metadata.h"
-#include "gateway/operations/object_headers.h"
+#include "gateway/request/bucket_access.h"
+#include "gateway/request/md5_metadata.h"
+#include "gateway/request/object_headers.h"
+#include "gateway/request/public_access.h"
 #include "gateway/s3/xml_requests.h"
 
 namespace reckon::gateway {
