@@ -2,11 +2,11 @@
 
 #include "monitor/liveness/failure_detector.h"
 #include "monitor/liveness/flap_damper.h"
-#include "monitor/liveness/lease_table.h"
 #include "monitor/liveness/return_limiter.h"
 #include "monitor/liveness/slow_node_detector.h"
 #include "monitor/relay_messages.h"
 #include "monitor/state/edit_queue.h"
+#include "monitor/state/lease_table.h"
 
 namespace reckon {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "monitor/liveness/lease_table.h"
 #include "monitor/monitor_context.h"
 #include "monitor/pg_records/purge_floor_queue.h"
 #include "monitor/state/activation_confirmer.h"
+#include "monitor/state/lease_table.h"
 
 namespace reckon {
 

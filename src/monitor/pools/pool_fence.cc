@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "monitor/pg_records/pg_record_table.h"
+#include "monitor/state/pg_record_table.h"
 
 namespace reckon {
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "map/map_history.h"
-#include "monitor/pg_records/pg_record_table.h"
 #include "monitor/state/change_log.h"
 #include "monitor/state/key_change_index.h"
 #include "monitor/state/map_archive.h"
+#include "monitor/state/pg_record_table.h"
 #include "protocol/access_messages.h"
 #include "protocol/cluster_status.h"
 #include "protocol/mount_point.h"

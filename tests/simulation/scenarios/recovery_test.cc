@@ -1,6 +1,6 @@
 // Copying, releasing and purging ranges (P1, P8). See journal/range-recovery.md.
 
-#include "monitor/pg_records/pg_record_table.h"
+#include "monitor/state/pg_record_table.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace reckon::simulation {

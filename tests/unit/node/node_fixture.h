@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "map/map_editor.h"
-#include "monitor/pg_records/pg_record_table.h"
+#include "monitor/state/pg_record_table.h"
 #include "node/storage_node.h"
 #include "simulation/runtime/simulation.h"
 

@@ -1,4 +1,4 @@
-#include "monitor/pg_records/pg_record_table.h"
+#include "monitor/state/pg_record_table.h"
 
 #include <algorithm>
 #include <limits>

@@ -1,4 +1,4 @@
-#include "monitor/liveness/lease_table.h"
+#include "monitor/state/lease_table.h"
 
 namespace reckon {
 
