@@ -11,7 +11,7 @@
 #include "../data_path/load_program.h"
 #include "bench/zipf_distribution.h"
 #include "common/assertion.h"
-#include "gateway/payload/digest.h"
+#include "gateway/s3/digest.h"
 #include "http/text_encoding.h"
 
 namespace reckon::gateway {

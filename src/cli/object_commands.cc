@@ -10,7 +10,7 @@
 #include "cli/command_groups.h"
 #include "cli/object_argument.h"
 #include "common/local_file.h"
-#include "gateway/payload/digest.h"
+#include "gateway/s3/digest.h"
 #include "http/text_encoding.h"
 #include "net/thread_pool.h"
 #include "reckon/client.h"

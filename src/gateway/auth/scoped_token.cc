@@ -1,7 +1,7 @@
 #include "gateway/auth/scoped_token.h"
 
 #include "common/codec.h"
-#include "gateway/payload/digest.h"
+#include "gateway/s3/digest.h"
 #include "http/text_encoding.h"
 
 namespace reckon::gateway {

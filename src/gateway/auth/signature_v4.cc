@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 
-#include "gateway/payload/digest.h"
+#include "gateway/s3/digest.h"
 
 namespace reckon::gateway {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gateway/auth/signature_v4.h"
-#include "gateway/payload/digest.h"
+#include "gateway/s3/digest.h"
 
 namespace reckon::gateway {
 

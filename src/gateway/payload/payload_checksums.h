@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/payload/digest.h"
+#include "gateway/s3/digest.h"
 #include "gateway/s3/s3_error.h"
 #include "http/http_message.h"
 #include "runtime/task.h"

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "gateway/payload/digest.h"
+#include "gateway/s3/digest.h"
 #include "http/text_encoding.h"
 
 namespace reckon::simulation {

@@ -4,8 +4,8 @@
 
 #include "client/multipart.h"
 #include "common/event_counter.h"
-#include "gateway/payload/digest.h"
 #include "gateway/request/object_headers.h"
+#include "gateway/s3/digest.h"
 #include "http/text_encoding.h"
 #include "simulation/checks/store_inspection.h"
 

@@ -1,4 +1,4 @@
-#include "gateway/payload/reflected_crc.h"
+#include "gateway/s3/reflected_crc.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "gateway/payload/digest.h"
+#include "gateway/s3/digest.h"
 
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
@@ -6,7 +6,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/assertion.h"
-#include "gateway/payload/reflected_crc.h"
+#include "gateway/s3/reflected_crc.h"
 #include "http/openssl_pointer.h"
 
 namespace reckon::gateway {
