@@ -2,6 +2,10 @@
 
 #include <absl/container/inlined_vector.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+// Redirects XXH3 to the widest vector instructions of this CPU.
+#include <xxh_x86dispatch.h>
+#endif
 
 #include <bit>
 
