@@ -70,6 +70,19 @@ SimulatedServer& FaultContext::draw_server() {
   return draw_node();
 }
 
+std::vector<SimulatedServer*> FaultContext::draw_zone_servers() {
+  const NodeOptions& drawn = draw_node().get_options();
+  const auto label = drawn.zone.empty() ? &NodeOptions::rack : &NodeOptions::zone;
+  std::vector<SimulatedServer*> servers;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (node.get_options().*label == drawn.*label) servers.push_back(&node);
+  }
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+    if (monitor.get_options().zone == drawn.*label) servers.push_back(&monitor);
+  }
+  return servers;
+}
+
 SimulatedMachine& FaultContext::draw_machine() {
   if (random.draw_bool(0.85)) return draw_server().get_machine();
   return cluster.get_clients()[random.draw_integer(0, cluster.get_clients().size() - 1)]

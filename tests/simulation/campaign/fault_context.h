@@ -29,6 +29,8 @@ struct FaultContext {
   // Prefers the leader.
   SimulatedMonitor& draw_monitor();
   SimulatedServer& draw_server();
+  // Returns the nodes and monitors of the zone of draw_node(), or without zones its rack.
+  std::vector<SimulatedServer*> draw_zone_servers();
   SimulatedMachine& draw_machine();
   CrashMode draw_crash_mode() {
     return random.draw_element({CrashMode::Kill, CrashMode::PowerLoss});

@@ -25,12 +25,7 @@ Task<void> block_links(FaultContext& context, std::vector<Link> links, bool is_o
 }
 
 // Clients are on both sides, so that a minority side has requests to answer wrongly.
-Task<void> partition_cluster(FaultContext& context) {
-  std::array<SimulatedNetwork::Machines, 2> sides;
-  const double fraction = context.random.draw_element({0.2, 0.5});
-  for (const SimulatedServer* server : context.cluster.get_servers()) {
-    sides.at(context.random.draw_bool(fraction)).push_back(&server->get_machine());
-  }
+Task<void> separate_sides(FaultContext& context, std::array<SimulatedNetwork::Machines, 2> sides) {
   for (const SimulatedClient& client : context.cluster.get_clients()) {
     sides.at(context.random.draw_bool()).push_back(&client.get_machine());
   }
@@ -39,6 +34,25 @@ Task<void> partition_cluster(FaultContext& context) {
     for (const SimulatedMachine* destination : sides[1]) links.emplace_back(source, destination);
   }
   return block_links(context, std::move(links), context.random.draw_bool(0.25));
+}
+
+Task<void> partition_cluster(FaultContext& context) {
+  std::array<SimulatedNetwork::Machines, 2> sides;
+  const double fraction = context.random.draw_element({0.2, 0.5});
+  for (const SimulatedServer* server : context.cluster.get_servers()) {
+    sides.at(context.random.draw_bool(fraction)).push_back(&server->get_machine());
+  }
+  return separate_sides(context, std::move(sides));
+}
+
+// The zone keeps its inner links, and some clients.
+Task<void> partition_zone(FaultContext& context) {
+  std::array<SimulatedNetwork::Machines, 2> sides;
+  const std::vector<SimulatedServer*> zone_servers = context.draw_zone_servers();
+  for (const SimulatedServer* server : context.cluster.get_servers()) {
+    sides.at(std::ranges::count(zone_servers, server)).push_back(&server->get_machine());
+  }
+  return separate_sides(context, std::move(sides));
 }
 
 // Cuts one server off from most other servers, but not from the clients.
@@ -123,6 +137,7 @@ Task<void> delay_beyond_request_lifetime(FaultContext& context) {
 
 std::vector<Fault> list_network_faults() {
   return {{"cluster_partition", partition_cluster},
+          {"zone_partition", partition_zone},
           {"server_partition", partition_server},
           {"broken_link", break_link},
           {"machine_connection_reset", reset_connections},

@@ -88,6 +88,31 @@ Task<void> flap_rack(FaultContext& context) {
   }
 }
 
+Task<void> run_zone_member_outage(FaultContext& context, SimulatedServer* server, Outage outage,
+                                  Duration start_delay, Duration duration) {
+  co_await context.sleep_for(start_delay);
+  begin_outage(context, *server, outage);
+  co_await context.sleep_for(duration);
+  end_outage(context, *server, outage);
+}
+
+// The servers fail and return together or one after another, and some may survive.
+Task<void> fail_zone(FaultContext& context) {
+  const Outage outage = draw_outage(context);
+  const Duration max_spread = context.random.draw_element<Duration>({0s, 0s, 200ms, 2s});
+  const Duration duration =
+      context.random.draw_log_uniform_duration(300ms, context.max_fault_duration);
+  const double fraction = context.random.draw_element({1.0, 1.0, 0.8});
+  for (SimulatedServer* const server : context.draw_zone_servers()) {
+    if (!context.random.draw_bool(fraction)) continue;
+    const Duration start_delay = context.random.draw_duration(0s, max_spread);
+    context.tasks.spawn(
+        run_zone_member_outage(context, server, outage, start_delay,
+                               duration + context.random.draw_duration(0s, max_spread)));
+  }
+  co_return;
+}
+
 Task<void> hand_over_node(FaultContext& context) {
   SimulatedNode& node = context.draw_node();
   SimulatedProcess& process = node.get_process();
@@ -157,6 +182,7 @@ std::vector<Fault> list_process_faults() {
           {"cluster_power_loss", cut_all_power},
           {"monitor_majority_failure", fail_most_monitors},
           {"rack_flap", flap_rack},
+          {"zone_outage", fail_zone},
           {"handover", hand_over_node},
           {"slow_machine", slow_down_machine},
           {"client_pause", pause_client},

@@ -22,6 +22,14 @@ void draw_topology(SeededRandom& random, ClusterOptions& options) {
     options.node_count = 24;
     options.pool.pg_count = 32;
   }
+  if (random.draw_bool(0.25)) {
+    options.pool.failure_domain = FailureDomain::Zone;
+    options.zone_count = options.pool.replica_count + random.draw_element({0, 0, 0, 1});
+    options.rack_count = options.zone_count * random.draw_integer(1, 2);
+    // Only a zone with four nodes can be depleted.
+    options.node_count =
+        std::max(options.node_count, options.zone_count * random.draw_element({2, 2, 4}));
+  }
 }
 
 void draw_cpu_options(SeededRandom& random, ClusterOptions& options) {

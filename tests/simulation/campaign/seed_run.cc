@@ -87,9 +87,9 @@ uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_depl
   const double durability_check_fraction = random.draw_element({0.01, 0.01, 0.1});
   const ClusterOptions options = draw_cluster_options(random);
   CheckedCluster cluster(random.draw_bits(), options, durability_check_fraction);
-  spdlog::info("monitors={} nodes={} racks={} replicas={} pgs={}", options.monitor_count,
-               options.node_count, options.rack_count, options.pool.replica_count,
-               options.pool.pg_count);
+  spdlog::info("monitors={} nodes={} zones={} racks={} replicas={} pgs={}", options.monitor_count,
+               options.node_count, options.zone_count, options.rack_count,
+               options.pool.replica_count, options.pool.pg_count);
 
   std::optional<S3Workload> s3_workload;
   if (random.draw_bool(0.25)) s3_workload.emplace(cluster, duration, /*bucket_probability=*/0.2);

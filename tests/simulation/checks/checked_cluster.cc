@@ -1,5 +1,6 @@
 #include "simulation/checks/checked_cluster.h"
 
+#include "common/event_counter.h"
 #include "simulation/checks/state_dump.h"
 
 namespace reckon::simulation {
@@ -11,20 +12,31 @@ constexpr Duration kStaleNoSpaceTimeout = 5s;
 constexpr Duration kCheckInterval = 200ms;
 constexpr uint64_t kRoundsPerClaimCheck = 5;
 
+// Counts the values of `label` among the nodes that are in.
+size_t count_domains(SimulatedCluster& cluster, std::string NodeOptions::* label) {
+  const MapPointer map = cluster.get_latest_map();
+  std::set<std::string> domains;
+  for (const NodeInfo& node : map->get_nodes()) {
+    if (node.weight > 0 && map->get_liveness(node.id).is_in) {
+      domains.insert(cluster.get_node(node.id).get_options().*label);
+    }
+  }
+  return domains.size();
+}
+
 // Returns a part of each warning that a converged cluster must report. A fault can remove the last
-// node of a rack for good, which leaves one warning for each replica count above the number of
-// racks.
+// node of a rack or zone for good, which leaves one warning for each replica count above the number
+// of those domains.
 std::set<std::string> list_expected_warnings(SimulatedCluster& cluster) {
   const MapPointer map = cluster.get_latest_map();
-  std::set<std::string> racks;
-  for (const NodeInfo& node : map->get_nodes()) {
-    if (node.weight > 0 && map->get_liveness(node.id).is_in)
-      racks.insert(cluster.get_node(node.id).get_options().rack);
-  }
   std::set<std::string> warnings;
   for (const PoolInfo& pool : map->get_pools()) {
-    if (pool.failure_domain != FailureDomain::Rack || pool.replica_count <= racks.size()) continue;
-    warnings.insert(fmt::format(" {} replicas in only {} rack", pool.replica_count, racks.size()));
+    const bool spans_zones = pool.failure_domain == FailureDomain::Zone;
+    const size_t domain_count =
+        count_domains(cluster, spans_zones ? &NodeOptions::zone : &NodeOptions::rack);
+    if (pool.failure_domain == FailureDomain::Host || pool.replica_count <= domain_count) continue;
+    warnings.insert(fmt::format(" {} replicas in only {} {}", pool.replica_count, domain_count,
+                                spans_zones ? "zone" : "rack"));
   }
   return warnings;
 }
@@ -85,6 +97,16 @@ void CheckedCluster::check_survival_of_maximum_loss() {
   wait_until(check_convergence);
   ReplicaSet lost_nodes = get_replica_set(pg);
   lost_nodes.erase(lost_nodes.begin() + get_random().draw_integer(0, replica_count - 1));
+  if (get_options().pool.failure_domain == FailureDomain::Zone && !lost_nodes.empty() &&
+      count_domains(*this, &NodeOptions::zone) >= replica_count) {
+    const std::string& zone = get_node(lost_nodes.front()).get_options().zone;
+    for (SimulatedNode& node : get_nodes()) {
+      if (node.get_options().zone == zone && node.get_id() != lost_nodes.front()) {
+        lost_nodes.push_back(node.get_id());
+      }
+    }
+    RECKON_COUNT_EVENT("simulator_zone_lost");
+  }
   for (const NodeId id : lost_nodes) get_node(id).crash(CrashMode::PowerLoss);
   const size_t monitor_count = get_options().monitor_count;
   const size_t first_index = get_random().draw_integer(0, monitor_count - 1);

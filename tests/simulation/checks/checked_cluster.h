@@ -44,8 +44,8 @@ class CheckedCluster : public SimulatedCluster {
   void check_final_state();
 
   // Follows check_final_state(). Cuts the power of R - 1 nodes and a minority of the monitors for
-  // good. With no operator, every key must then read back, and every pg accept a write if R hosts
-  // remain.
+  // good; in a zone pool, one of those nodes takes its zone along. With no operator, every key must
+  // then read back, and every pg accept a write if R hosts remain.
   void check_survival_of_maximum_loss();
 
  private:

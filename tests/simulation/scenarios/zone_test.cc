@@ -1,0 +1,120 @@
+// A pool that spans three zones, while one of them fails and returns.
+
+#include <gmock/gmock.h>
+
+#include "protocol/feature_level_messages.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+constexpr uint32_t kZoneCount = 3;
+
+class ZoneFailure : public testing::Test {
+ protected:
+  static constexpr uint32_t kPgCount = 128;
+  static constexpr int kKeyCount = 300;
+
+  static ClusterOptions make_options() {
+    ClusterOptions options{
+        .node_count = 24,
+        .rack_count = 6,
+        .zone_count = kZoneCount,
+        .pool = {.name = "default", .pg_count = kPgCount, .failure_domain = FailureDomain::Zone},
+        .is_damping_enabled = false};
+    options.monitor.failure_detector.out_timeout = 3s;
+    return options;
+  }
+
+  ZoneFailure() {
+    write_every_key();
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      if (node.get_options().zone == leader.get_options().zone) zone_nodes.push_back(&node);
+    }
+  }
+
+  // Returns the time until the last put has succeeded.
+  Duration write_every_key() {
+    const Duration start_time = cluster.get_time();
+    std::vector<Future<Result<Version>>> puts;
+    puts.reserve(kKeyCount);
+    for (int index = 0; index < kKeyCount; ++index) {
+      puts.push_back(cluster.get_history().put_object(client, {std::to_string(index)}));
+    }
+    for (const auto& put : puts) EXPECT_TRUE(cluster.wait_for(put));
+    return cluster.get_time() - start_time;
+  }
+
+  size_t count_nodes_in() const {
+    const MapPointer map = cluster.get_latest_map();
+    return std::ranges::count_if(
+        map->get_nodes(), [&](const NodeInfo& node) { return map->get_liveness(node.id).is_in; });
+  }
+
+  CheckedCluster cluster{1, make_options(), /*durability_check_fraction=*/0.1};
+  SimulatedClient& client = cluster.add_client();
+  SimulatedMonitor& leader = *cluster.find_leader();
+  std::vector<SimulatedNode*> zone_nodes;
+};
+
+TEST_F(ZoneFailure, WritesGetThreeCopiesWithinFiveSecondsOfAPowerLossWithTheLeader) {
+  leader.crash(CrashMode::PowerLoss);
+  for (SimulatedNode* const node : zone_nodes) node->crash(CrashMode::PowerLoss);
+  const Duration stall = write_every_key();
+  fmt::print("the writes took {} ms\n", stall / 1ms);
+  EXPECT_LT(stall, 5s);
+  const PgRecord& record = *cluster.find_pg_record(cluster.locate_key("0"));
+  EXPECT_EQ(record.writable.members.size(), 3);
+
+  cluster.run_for(10s);
+  EXPECT_EQ(count_nodes_in(), 24);
+  leader.start();
+  for (SimulatedNode* const node : zone_nodes) node->start();
+  cluster.check_final_state();
+}
+
+TEST_F(ZoneFailure, FirstNodeThatReturnsJoinsFewPgsAndNoOtherIsMarkedOut) {
+  for (SimulatedNode* const node : zone_nodes) node->crash();
+  write_every_key();
+  SimulatedNode& first_node = *zone_nodes.front();
+  first_node.start();
+  cluster.run_for(10s);
+  write_every_key();
+  EXPECT_EQ(count_nodes_in(), 24);
+  const auto joined_count =
+      std::ranges::count_if(list_all_pgs(*cluster.get_latest_map()), [&](PgId pg) {
+        return std::ranges::count(cluster.get_replica_set(pg), first_node.get_id()) > 0;
+      });
+  // It is a target of an eighth of them.
+  EXPECT_GT(joined_count, 0);
+  EXPECT_LT(joined_count, kPgCount / 3);
+  for (SimulatedNode* const node : std::span(zone_nodes).subspan(1)) node->start();
+  cluster.check_final_state();
+}
+
+TEST(ZoneUpgrade, LabelsAndZonePoolsWaitForTheirCommands) {
+  CheckedCluster cluster(1,
+                         {.zone_count = kZoneCount, .feature_level = kRelease05FeatureLevel - 1});
+  const auto call = [&](auto request) { return cluster.wait_for(cluster.call_admin(request)); };
+  const CreatePoolRequest zone_pool{
+      .name = "zones", .pg_count = 4, .failure_domain = FailureDomain::Zone};
+  EXPECT_EQ(cluster.get_latest_map()->find_node({1})->zone, "");
+  EXPECT_THAT(call(zone_pool).error().message, testing::HasSubstr("reckon cluster finalize"));
+  EXPECT_FALSE(call(RequireClientLevelRequest{kRelease05FeatureLevel}));
+
+  ASSERT_TRUE(call(FinalizeUpgradeRequest{}));
+  EXPECT_EQ(cluster.get_latest_map()->find_node({1})->zone, "zone1");
+  EXPECT_THAT(call(GetStatusRequest{})->warnings, testing::IsEmpty());
+  EXPECT_THAT(call(zone_pool).error().message, testing::HasSubstr("require-client-level 5"));
+  EXPECT_EQ(
+      call(CreatePoolRequest{.name = "racks", .uses_default_failure_domain = true})->failure_domain,
+      FailureDomain::Rack);
+  EXPECT_EQ(cluster.get_latest_map()->get_settings().min_client_level, 0);
+
+  ASSERT_TRUE(call(RequireClientLevelRequest{kRelease05FeatureLevel}));
+  EXPECT_TRUE(call(zone_pool));
+  cluster.check_final_state();
+}
+
+}  // namespace
+}  // namespace reckon::simulation
