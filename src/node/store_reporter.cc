@@ -104,7 +104,7 @@ std::optional<uint64_t> StoreReporter::find_rebuild_number() const {
     const ActivationId id = state.stages.empty() ? state.activation : state.stages.rbegin()->first;
     latest_epoch = std::max(latest_epoch, id.epoch);
   }
-  if (latest_epoch == Epoch{}) return std::nullopt;
+  if (latest_epoch == Epoch{} && store_.get_shards().list_sets().empty()) return std::nullopt;
   return std::max(map_file_.get_rebuild_number(), get_rebuild_number(latest_epoch));
 }
 

@@ -14,6 +14,7 @@
 #include "store/log/version_search.h"
 #include "store/maintenance/checkpoint.h"
 #include "store/quarantine_files.h"
+#include "store/shard_rebuild.h"
 
 namespace reckon {
 namespace {
@@ -44,7 +45,10 @@ class IndexRebuild {
         RECKON_RETURN_IF_ERROR(check_sequence_rows(pg, expected));
       }
     }
-    if (!missing_versions_.empty()) RECKON_RETURN_IF_ERROR(restore_missing_versions());
+    RECKON_RETURN_IF_ERROR(copy_shard_rows());
+    if (!missing_versions_.empty() || !list_incomplete_shard_sets(state_, checkpoint_).empty()) {
+      RECKON_RETURN_IF_ERROR(restore_missing_versions());
+    }
     for (const auto& [pg, expected] : checkpoint_.objects.pgs) {
       state_.objects.set_purge_floor(pg, expected.purge_floor);
     }
@@ -53,6 +57,7 @@ class IndexRebuild {
       if (state_.objects.find_row(pg, key)) state_.objects.mark_corrupt(pg, key);
     }
     checkpoint_.objects = state_.objects.get_state();
+    checkpoint_.shards = state_.shards.get_state();
     checkpoint_.locations.clear();
     checkpoint_.live_bytes = list_live_bytes(state_.segments);
     state_.index->put_value(IndexKey(IndexTable::Checkpoint), encode_stored(checkpoint_).view());
@@ -102,6 +107,20 @@ class IndexRebuild {
     }
   }
 
+  // Copies the rows of each set up to its first unreadable one.
+  Result<void> copy_shard_rows() {
+    for (const auto& set : checkpoint_.shards.sets) {
+      const Result<void> visited =
+          visit_rows(IndexKey(IndexTable::Shards, set.second.generation),
+                     [&](std::string_view row_key, std::string_view value) {
+                       const ShardRowEntry entry = ShardRowEntry::parse_row(row_key, value);
+                       state_.shards.insert_row(set.first, entry.version, entry.row);
+                     });
+      if (!has_error_code(visited, ErrorCode::Corrupt)) RECKON_RETURN_IF_ERROR(visited);
+    }
+    return {};
+  }
+
   // The digests of an index of release 0.1 were computed from its object rows, so only a readable
   // sequence row can show that one of those is outdated.
   Result<void> check_sequence_rows(PgId pg, const IndexedPg& expected) {
@@ -145,6 +164,8 @@ class IndexRebuild {
     for (const auto& [number, live_bytes] : checkpoint_.live_bytes) {
       if (state_.segments.get_live_bytes(number) < live_bytes) segments.insert(number);
     }
+    const Result<bool> lacks_shards = restore_shard_rows(state_, checkpoint_, segments);
+    RECKON_RETURN_IF_ERROR(lacks_shards);
     BatchReader reader(state_.file_system, state_.segments.get_segments(), state_.codec);
     const auto found =
         find_logged_versions(reader, segments, checkpoint_.position, missing_versions_);
@@ -162,7 +183,7 @@ class IndexRebuild {
       replica.claims.remove(get_range(id));
     }
     // Without checkpoints, none of `segments` is removed.
-    if (missing_versions_.empty() || medium_ == IndexMedium::Memory) return {};
+    if ((missing_versions_.empty() && !*lacks_shards) || medium_ == IndexMedium::Memory) return {};
     return retain_log(state_.options.directory, state_.identity.store_id.value);
   }
 

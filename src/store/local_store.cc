@@ -2,8 +2,10 @@
 
 #include "common/assertion.h"
 #include "store/index/lookup_barrier.h"
+#include "store/local_shard_store.h"
 #include "store/maintenance/compactor.h"
 #include "store/maintenance/location_loader.h"
+#include "store/read/key_scanner.h"
 #include "store/read/located_reader.h"
 
 namespace reckon {
@@ -31,15 +33,20 @@ class LocalStore final : public Store {
         key_scanner_(scheduler, state_->scanner, objects_),
         checkpointer_(scheduler, *state_, log_),
         location_loader_(scheduler, *state_, checkpointer_),
-        scrubber_(scheduler, *state_, reader_, key_scanner_, checkpointer_),
+        scrubber_(scheduler, *state_, log_, reader_, checkpointer_),
         throttle_(scheduler, *state_, log_),
         compactor_(scheduler, *state_, log_, checkpointer_, scrubber_, throttle_),
+        shards_(create_local_shard_store(
+            *state_, log_, throttle_,
+            [this](LogRecord&& record) { write_change(std::move(record)); })),
         row_remover_(scheduler, [this] { return remove_obsolete_rows(); }) {
     if (objects_.has_migrated()) checkpointer_.request_checkpoint();
     schedule_maintenance();
   }
 
   StoreId get_store_id() const override { return state_->identity.store_id; }
+
+  ShardStore& get_shards() override { return *shards_; }
 
   StoreUsage get_usage() const override {
     StoreUsage usage = state_->segments.get_usage();
@@ -54,7 +61,7 @@ class LocalStore final : public Store {
     StoreStatistics statistics = state_->statistics;
     statistics.segment_count = state_->segments.get_segments().size();
     statistics.index_bytes = state_->index->get_disk_bytes();
-    statistics.data_bytes = objects_.get_state().data_bytes;
+    statistics.data_bytes = objects_.get_state().data_bytes + state_->shards.get_state().data_bytes;
     statistics.location_entry_count = state_->locations.get_entry_count();
     statistics.is_location_table_complete = state_->locations.is_complete();
     statistics.scrub_age = scrubber_.get_scrub_age();
@@ -226,7 +233,8 @@ class LocalStore final : public Store {
   }
 
   Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count) override {
-    return objects_.scan_sequences(pg, range, max_count);
+    return objects_.scan_sequences(pg, range, max_count,
+                                   std::bind_front(&LocalStore::prefetch_object, this, pg));
   }
 
   Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range) override {
@@ -309,11 +317,13 @@ class LocalStore final : public Store {
     compactor_.request_check();
     location_loader_.check_table();
     key_scanner_.start_requested_scans();
-    if (objects_.has_obsolete_rows()) row_remover_.request_run();
+    if (objects_.has_obsolete_rows() || state_->shards.has_obsolete_rows())
+      row_remover_.request_run();
   }
 
   Task<void> remove_obsolete_rows() {
     co_await objects_.remove_obsolete_rows(kRemovedKeysPerStep);
+    co_await state_->shards.remove_obsolete_rows(kRemovedKeysPerStep);
     schedule_maintenance();
     co_await sleep_for(scheduler_, kRemovalInterval);
   }
@@ -333,6 +343,7 @@ class LocalStore final : public Store {
   Scrubber scrubber_;
   WriteThrottle throttle_;
   Compactor compactor_;
+  std::unique_ptr<ShardStore> shards_;
   OnDemandTask row_remover_;
   Timer install_write_timer_{scheduler_};
 };

@@ -74,7 +74,7 @@ class LogExtractor::EntryReplayer {
   void apply_record(LocatedRecord& located) {
     LogRecord& record = located.record;
     const std::optional<PgId> pg = find_record_pg(record);
-    if (!pg || pg->pool != extractor_.pool_) return;
+    if (!pg || pg->pool != extractor_.pool_ || pg->is_shard_set()) return;
     Entries& entries = entries_[*pg];
     if (std::optional<Write> write = make_write(located)) {
       if (std::holds_alternative<log_record::AppendEntry>(record)) {
@@ -107,7 +107,7 @@ class LogExtractor::EntryReplayer {
     if (!changes) return;
     for (LocatedRecord& change : *changes) {
       std::optional<Write> write = make_write(change);
-      if (write && write->pg.pool == extractor_.pool_) {
+      if (write && write->pg.pool == extractor_.pool_ && !write->pg.is_shard_set()) {
         extractor_.undecided_tails_.push_back({.writes = {std::move(*write)}});
       }
     }
@@ -335,6 +335,11 @@ Result<StoredObject> LogExtractor::read_object(const std::string& key) {
       auto record = candidate.log->reader.read_record(candidate.position);
       RECKON_RETURN_IF_ERROR(record);
       StoredObject* const object = *record ? find_record_object((*record)->record) : nullptr;
+      if (object != nullptr && object->info.is_coded()) {
+        return make_error(ErrorCode::Corrupt,
+                          "stored key {:?} is erasure-coded, and the log has only its locator",
+                          key);
+      }
       if (object != nullptr && object->info.exists()) return std::move(*object);
     }
   }

@@ -54,12 +54,6 @@ class LogReplay {
   }
 
  private:
-  struct CorruptRecord {
-    PgId pg;
-    std::string key;
-    LogPosition position;
-  };
-
   Result<void> load_checkpoint() {
     const std::string_view value = state_.index->find_value(IndexKey(IndexTable::Checkpoint));
     if (value.empty()) return {};
@@ -75,6 +69,7 @@ class LogReplay {
     state_.segments.raise_relocation_segment_count(checkpoint->relocation_segment_count);
     state_.locations.restore_state(checkpoint->locations);
     state_.objects.restore_state(std::move(checkpoint->objects));
+    state_.shards.restore_state(std::move(checkpoint->shards));
     state_.scrub = std::move(checkpoint->scrub);
     for (auto& [position, saved] : checkpoint->replicas.entries) {
       auto record = reader_.read_record(position);
@@ -82,7 +77,7 @@ class LogReplay {
       if (LogEntry* const entry = *record ? find_record_entry((*record)->record) : nullptr) {
         saved.entry = std::move(*entry);
       } else if (saved.entry.object.info.exists()) {
-        corrupt_records_.push_back({saved.pg, saved.entry.object.key, position});
+        corrupt_records_.push_back({saved, {position}});
       }
     }
     state_.replicas.restore_state(checkpoint->replicas);
@@ -116,9 +111,7 @@ class LogReplay {
 
   void queue_batch(ReplayedBatch batch) {
     for (const size_t index : batch.corrupt_indexes) {
-      auto& [record, location] = batch.changes[index];
-      corrupt_records_.push_back(
-          {*find_record_pg(record), find_record_object(record)->key, location.position});
+      corrupt_records_.push_back(batch.changes[index]);
     }
     for (LocatedRecord& change : batch.changes) {
       ++end_.length.record_count;
@@ -133,9 +126,7 @@ class LogReplay {
   void apply_queued_changes() {
     std::vector<std::string> row_keys;
     for (auto& [record, location] : queued_changes_) {
-      if (const StoredObject* const object = find_record_object(record)) {
-        row_keys.emplace_back(make_object_row_key(find_record_pg(record)->pool, object->key));
-      }
+      if (const auto row_key = state_.rows.find_row_key(record)) row_keys.emplace_back(*row_key);
     }
     state_.index->load_values(std::move(row_keys));
     for (auto& [record, location] : queued_changes_) {
@@ -152,8 +143,8 @@ class LogReplay {
     LogRepair repair{end_.position,
                      std::max(end_.position.segment, state_.segments.get_last_log_segment()) + 1,
                      reader_.is_known_durable(end_.position)};
-    for (const CorruptRecord& record : corrupt_records_) {
-      repair.corrupt_records.insert(record.position);
+    for (const LocatedRecord& record : corrupt_records_) {
+      repair.corrupt_records.insert(record.location.position);
     }
     if (repair.is_truncation) {
       RECKON_COUNT_EVENT("store_log_truncated");
@@ -181,17 +172,13 @@ class LogReplay {
 
   void apply_repair(const LogRepair& repair) {
     if (repair.is_truncation) state_.replicas.mark_all_truncated();
-    for (CorruptRecord& record : std::exchange(corrupt_records_, {})) {
-      const auto& [pg, key, position] = record;
-      if (!repair.corrupt_records.contains(position)) {
+    for (LocatedRecord& record : std::exchange(corrupt_records_, {})) {
+      if (!repair.corrupt_records.contains(record.location.position)) {
         corrupt_records_.push_back(std::move(record));
         continue;
       }
       RECKON_COUNT_EVENT("store_corrupt_data_replayed");
-      const auto row = state_.objects.find_row(pg, key);
-      if (row && row->location.position == position && row->info.exists()) {
-        state_.objects.mark_corrupt(pg, key);
-      }
+      state_.rows.mark_corrupt(record);
     }
     state_.replicas.remove_unreadable_entries(repair.corrupt_records);
   }
@@ -253,7 +240,8 @@ class LogReplay {
   LogEnd end_;
   // The batches before this position have summaries or precede the checkpoint.
   LogPosition summarized_end_;
-  std::vector<CorruptRecord> corrupt_records_;
+  // Without data. Of their locations, only the positions are set.
+  std::vector<LocatedRecord> corrupt_records_;
   // They precede `end_.position`, and have not been applied.
   std::vector<LocatedRecord> queued_changes_;
   uint64_t queued_bytes_ = 0;

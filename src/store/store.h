@@ -10,6 +10,7 @@
 #include "protocol/pg_record.h"
 #include "protocol/version_digest.h"
 #include "runtime/task.h"
+#include "store/shard_store.h"
 
 namespace reckon {
 
@@ -83,6 +84,8 @@ struct PgContents {
   uint64_t upload_bytes = 0;
   // The rest of the records of these versions: headers, keys, metadata, manifests and markers.
   uint64_t overhead_bytes = 0;
+  // The sum of ShardId::get_digest() over the locators among these versions.
+  VersionDigest locator_digest;
 };
 
 struct StoreUsage {
@@ -173,6 +176,8 @@ class Store {
   virtual ~Store() = default;
 
   virtual StoreId get_store_id() const = 0;
+  // The other methods neither take nor return shard sets.
+  virtual ShardStore& get_shards() = 0;
   virtual StoreUsage get_usage() const = 0;
   virtual StoreStatistics get_statistics() const = 0;
   // Returns whether disk use is so close to its bound that callers should keep few entries pending.

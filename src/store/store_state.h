@@ -1,6 +1,7 @@
 #pragma once
 
 #include "map/feature_level.h"
+#include "store/index/record_rows.h"
 #include "store/log/page_cache_budget.h"
 #include "store/read/record_cache.h"
 #include "store/replica/replica_table.h"
@@ -12,7 +13,7 @@ struct ScrubProgress {
   static constexpr size_t kVersion1FieldCount = 3;
   // When the last complete scrub ended, or the store was created.
   WallTime completion_time;
-  // Where the current scrub continues.
+  // Where a scrub of release 0.4 or earlier continues.
   PoolId pool;
   std::string key;
   // A scrub has begun, and continues after a restart.
@@ -21,6 +22,10 @@ struct ScrubProgress {
   bool has_unlisted_corruption = false;
   // Corrupt keys are being marked, so a restart loses those that follow this checkpoint.
   bool has_unsaved_marks = false;
+  // The scrub has read the segments before this one.
+  SegmentNumber next_segment = 0;
+  // Those of them in which it did not find every live record.
+  std::set<SegmentNumber> damaged_segments;
 };
 
 // Everything that is recovered when a store is opened.
@@ -38,7 +43,8 @@ struct StoreState {
         object_cache(options.object_cache_bytes),
         locations(*index, scanner, options.locations, identity.checksum_salt),
         objects(*index, scanner, segments, locations, object_cache, options),
-        replicas(*index, objects) {}
+        shards(*index, scanner, segments, locations),
+        replicas(*index, objects, shards) {}
 
   FileSystem& file_system;
   const StoreOptions options;
@@ -51,6 +57,8 @@ struct StoreState {
   ObjectCache object_cache;
   LocationTable locations;
   ObjectIndex objects;
+  ShardIndex shards;
+  RecordRows rows{objects, shards};
   ReplicaTable replicas;
   ScrubProgress scrub{.completion_time = identity.creation_time};
   PageCacheBudget page_cache_budget{options.page_cache_budget_bytes};

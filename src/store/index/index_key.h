@@ -12,6 +12,7 @@ namespace reckon {
 // The first byte of an index key. docs/formats.md lists the rows of each table.
 enum class IndexTable : char {
   Checkpoint = 'c',
+  Shards = 'h',
   Locations = 'l',
   Objects = 'o',
   Requests = 'r',
@@ -23,7 +24,8 @@ enum class IndexTable : char {
 // The other tables are read only through cursors.
 inline bool supports_lookup(std::string_view key) {
   const auto table = static_cast<IndexTable>(key.front());
-  return table == IndexTable::Objects || table == IndexTable::Checkpoint;
+  return table == IndexTable::Objects || table == IndexTable::Shards ||
+         table == IndexTable::Checkpoint;
 }
 
 // A table byte followed by strings and big-endian integers, so that keys sort by their fields.

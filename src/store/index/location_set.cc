@@ -4,13 +4,17 @@
 
 #include <utility>
 
+#include "runtime/file_system.h"
+
 namespace reckon {
 namespace {
 
 static_assert(sizeof(LocationEntry) == 12);
 
-constexpr uint64_t kExtentUnitSize = 256;
-constexpr uint8_t kHasDataBit = 0x80;
+constexpr uint64_t kSmallUnitSize = 256;
+constexpr uint8_t kIsSmallBit = 0x80;
+constexpr uint64_t kMaxExactSectorCount = 64;
+constexpr uint64_t kSectorsPerStep = 4;
 constexpr int kOffsetBitCount = 36;
 constexpr uint64_t kRelocationBit = uint64_t{1} << 27;
 
@@ -19,8 +23,29 @@ constexpr size_t kResizedLoadPercent = 64;
 constexpr size_t kMinLoadPercent = 40;
 constexpr size_t kSpareSlotCount = 4;
 
-uint64_t count_extent_units(uint64_t offset, uint64_t size) {
-  return (offset % kExtentUnitSize + size + kExtentUnitSize - 1) / kExtentUnitSize;
+// Returns the number of aligned units that the record overlaps.
+uint64_t count_units(const RecordLocation& location, uint64_t unit_size) {
+  return (location.position.offset % unit_size + location.get_size() + unit_size - 1) / unit_size;
+}
+
+// Returns 0 if the record is too large.
+uint8_t encode_size(const RecordLocation& location) {
+  const uint64_t unit_count = count_units(location, kSmallUnitSize);
+  if (location.data_size <= kDataBlockSize && unit_count < kIsSmallBit) {
+    return kIsSmallBit | unit_count;
+  }
+  uint64_t code = count_units(location, File::kSectorSize);
+  if (code > kMaxExactSectorCount) {
+    code = kMaxExactSectorCount + (code - kMaxExactSectorCount - 1) / kSectorsPerStep + 1;
+  }
+  return code < kIsSmallBit ? code : 0;
+}
+
+uint32_t decode_size(uint8_t code, uint64_t offset) {
+  if (code >= kIsSmallBit) return (code - kIsSmallBit) * kSmallUnitSize - offset % kSmallUnitSize;
+  const uint64_t exact_count = std::min<uint64_t>(code, kMaxExactSectorCount);
+  const uint64_t sector_count = exact_count + (code - exact_count) * kSectorsPerStep;
+  return sector_count * File::kSectorSize - offset % File::kSectorSize;
 }
 
 }  // namespace
@@ -30,16 +55,13 @@ std::optional<LocationEntry> LocationEntry::from_location(uint32_t fingerprint,
   const auto [segment, offset] = location.position;
   const bool is_relocated = is_relocation_segment(segment);
   const uint64_t number = is_relocated ? segment - kFirstRelocationSegment : segment;
-  const bool has_data = location.data_size <= kDataBlockSize &&
-                        count_extent_units(offset, location.get_size()) < kHasDataBit;
-  const uint64_t unit_count =
-      count_extent_units(offset, has_data ? location.get_size() : location.header_size);
-  if (number >= kRelocationBit || offset >> kOffsetBitCount != 0 || unit_count >= kHasDataBit) {
+  const uint8_t size_code = encode_size(location);
+  if (number >= kRelocationBit || offset >> kOffsetBitCount != 0 || size_code == 0) {
     return std::nullopt;
   }
   LocationEntry entry;
   entry.fingerprint_ = fingerprint;
-  entry.size_code_ = unit_count | (has_data ? kHasDataBit : 0);
+  entry.size_code_ = size_code;
   entry.position_ = (number | (is_relocated ? kRelocationBit : 0)) << kOffsetBitCount | offset;
   return entry;
 }
@@ -49,8 +71,7 @@ RecordExtent LocationEntry::get_extent() const {
   const uint64_t offset = position_ % (uint64_t{1} << kOffsetBitCount);
   const SegmentNumber segment =
       number < kRelocationBit ? number : number - kRelocationBit + kFirstRelocationSegment;
-  const uint64_t size = size_code_ % kHasDataBit * kExtentUnitSize - offset % kExtentUnitSize;
-  return {{segment, offset}, static_cast<uint32_t>(size), size_code_ >= kHasDataBit};
+  return {{segment, offset}, decode_size(size_code_, offset), size_code_ >= kIsSmallBit};
 }
 
 uint64_t LocationEntry::compute_hash() const { return XXH3_64bits(this, sizeof(*this)); }

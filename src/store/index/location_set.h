@@ -8,12 +8,12 @@
 
 namespace reckon {
 
-// The bytes of the log that hold a small record, or the header of a large one. They may extend past
-// its end, but not into another sector.
+// The bytes of the log that hold a record. They may extend past its end.
 struct RecordExtent {
   LogPosition position;
   uint32_t size = 0;
-  bool has_data = false;
+  // Its data is one block, and the extent ends in the record's last sector.
+  bool is_small = false;
 };
 
 // A RecordExtent with 24 bits of its key's hash. Checkpoints store these 12 bytes.
@@ -21,7 +21,7 @@ class LocationEntry {
  public:
   static constexpr int kFingerprintBitCount = 24;
 
-  // Returns nothing if the segment number, offset or header size of `location` is too large.
+  // Returns nothing if the segment number, offset or size of `location` is too large.
   static std::optional<LocationEntry> from_location(uint32_t fingerprint,
                                                     const RecordLocation& location);
 
@@ -34,7 +34,8 @@ class LocationEntry {
 
  private:
   boost::endian::little_uint24_t fingerprint_ = 0;
-  // The high bit is RecordExtent::has_data, and the others count the 256-byte units it overlaps.
+  // The high bit is RecordExtent::is_small. The others count the 256-byte units that a small record
+  // overlaps, or the sectors of another: singly up to 64, and then by fours.
   uint8_t size_code_ = 0;
   // From the high bit: whether it is a relocation segment (1), its number (27), the offset (36).
   boost::endian::little_uint64_t position_ = 0;

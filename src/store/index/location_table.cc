@@ -49,12 +49,6 @@ IndexKey make_location_row_key(size_t partition_index, uint32_t row_number) {
   return IndexKey(IndexTable::Locations, static_cast<uint16_t>(partition_index), row_number);
 }
 
-void report_digest_mismatch(size_t partition_index) {
-  RECKON_COUNT_EVENT("store_location_partition_discarded");
-  spdlog::warn("partition {} of the location table does not match its digest; rebuilding it",
-               partition_index);
-}
-
 }  // namespace
 
 LocationTable::LocationTable(Index& index, IndexScanner& scanner,
@@ -92,6 +86,7 @@ std::optional<bool> LocationTable::has_location(uint64_t key_hash,
 }
 
 void LocationTable::add_location(uint64_t key_hash, const RecordLocation& location) {
+  if (change_listener_) change_listener_(location, 1);
   const std::optional<LocationEntry> entry = make_entry(key_hash, location);
   if (!entry) return;
   const size_t index = get_partition_index(key_hash);
@@ -100,6 +95,7 @@ void LocationTable::add_location(uint64_t key_hash, const RecordLocation& locati
 }
 
 void LocationTable::remove_location(uint64_t key_hash, const RecordLocation& location) {
+  if (change_listener_) change_listener_(location, -1);
   const std::optional<LocationEntry> entry = make_entry(key_hash, location);
   if (!entry) return;
   const size_t index = get_partition_index(key_hash);
@@ -122,9 +118,18 @@ void LocationTable::record_change(size_t index, const LocationEntry& entry, uint
   }
   snapshot_credit_ -= static_cast<int64_t>(partition.entries.get_size() + kRowCost);
   if (sum_hashes(partition.entries) == partition.saved.hash_sum) return write_snapshot(index);
-  report_digest_mismatch(index);
+  discard_partition(index);
+}
+
+void LocationTable::verify_location(uint64_t key_hash, const RecordLocation& location) {
+  if (has_location(key_hash, location) == false) discard_partition(get_partition_index(key_hash));
+}
+
+void LocationTable::discard_partition(size_t index) {
+  RECKON_COUNT_EVENT("store_location_partition_discarded");
+  spdlog::warn("partition {} of the location table does not match the index; rebuilding it", index);
   erase_rows(index);
-  set_entries(partition, {}, Completeness::Incomplete);
+  set_entries(partitions_[index], {}, Completeness::Incomplete);
 }
 
 void LocationTable::append_row(size_t index, std::string_view entries) {
@@ -217,10 +222,7 @@ Task<void> LocationTable::load_partition(size_t index) {
     }
   }
   toggle_entries(partition.unsaved_changes, entries);
-  if (sum_hashes(entries) != partition.saved.hash_sum) {
-    report_digest_mismatch(index);
-    co_return erase_rows(index);
-  }
+  if (sum_hashes(entries) != partition.saved.hash_sum) co_return discard_partition(index);
   RECKON_COUNT_EVENT("store_location_partition_loaded");
   partition.saved_change_cost = change_cost;
   set_entries(partition, std::move(entries), Completeness::Complete);

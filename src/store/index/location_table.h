@@ -42,6 +42,13 @@ class LocationTable {
   void add_location(uint64_t key_hash, const RecordLocation& location);
   void remove_location(uint64_t key_hash, const RecordLocation& location);
 
+  // `listener` receives the location of each of those calls, and 1 or -1.
+  void set_change_listener(Callback<const RecordLocation&, int> listener) {
+    change_listener_ = std::move(listener);
+  }
+  // Starts to rebuild the partition of a row's location if it is complete and lacks it.
+  void verify_location(uint64_t key_hash, const RecordLocation& location);
+
   // Writes the unsaved changes of the saved partitions to the index.
   State save_state();
   // Precedes all changes. The table is then empty and incomplete.
@@ -77,6 +84,7 @@ class LocationTable {
   void record_change(size_t index, const LocationEntry& entry, uint64_t hash_change);
   void append_row(size_t index, std::string_view entries);
   void erase_rows(size_t index);
+  void discard_partition(size_t index);
   // Replaces the rows of a complete partition with one.
   void write_snapshot(size_t index);
   void set_entries(Partition& partition, LocationSet entries, Completeness completeness);
@@ -91,6 +99,7 @@ class LocationTable {
   size_t saved_count_ = 0;
   // The number of entries that snapshots may write. Each change adds to it.
   int64_t snapshot_credit_ = 0;
+  Callback<const RecordLocation&, int> change_listener_;
 };
 
 }  // namespace reckon

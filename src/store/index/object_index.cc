@@ -5,6 +5,7 @@
 #include "common/assertion.h"
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "protocol/shard.h"
 #include "store/index/index_key.h"
 
 namespace reckon {
@@ -45,6 +46,10 @@ void count_version(IndexedPg& pg, std::string_view key, const ObjectInfo& info, 
   pg.object_count += change.version_count;
   pg.object_hash_sum += change.hash_sum;
   count_upload_bytes(pg, key, info, sign);
+  if (info.is_coded()) {
+    const VersionDigest locator = ShardId::from_locator(info).get_digest();
+    pg.locator_digest += sign > 0 ? locator : -locator;
+  }
   if (info.get_lifetime()) pg.expiring_digests.apply_change(info.sequence, change);
   if (get_key_space(key) == KeySpace::Object) {
     pg.usage += {change.version_count, sign * info.size_bytes};
@@ -170,11 +175,11 @@ bool ObjectIndex::is_visible(PoolId pool, const ObjectRow& row) const {
   return position != state_.pgs.end() && position->second.generation == row.generation;
 }
 
-Task<SequenceScan> ObjectIndex::scan_sequences(PgId pg, SequenceRange range, size_t max_count) {
+Task<SequenceScan> ObjectIndex::scan_sequences(PgId pg, SequenceRange range, size_t max_count, RowPrefetcher prefetch_row) {
   const Generation generation = get_generation(pg);
   if (generation == 0 || range.is_empty()) co_return {.remainder = {range.after, range.after}};
   const SequenceSelection selection{pg.pool, generation, range};
-  SequenceRows found = co_await sequences_.scan_rows(selection, max_count);
+  SequenceRows found = co_await sequences_.scan_rows(selection, max_count, std::move(prefetch_row));
   if (get_generation(pg) != generation) co_return {.remainder = range};
   SequenceScan scan{.remainder = found.remainder};
   for (SequenceRow& row : found.rows) {
@@ -208,6 +213,57 @@ Task<RangeSet> ObjectIndex::list_verified_sequences(PgId pg, SequenceRange range
   co_return sequences.get_intersection(requested);
 }
 
+Task<void> ObjectIndex::verify_rows(
+    absl::FunctionRef<Task<void>(const std::vector<ObjectRowEntry>&)> visit_rows) {
+  const std::string prefix{IndexKey(IndexTable::Objects)};
+  verification_ = {prefix};
+  for (const auto& [pg, pg_state] : state_.pgs) {
+    verification_->remainders[pg_state.generation] = pg_state.range_digests.sum_digests();
+  }
+  while (verification_) {
+    const std::vector<ObjectRowEntry> entries =
+        verify_step(co_await scanner_.open_step(prefix, verification_->next_row_key));
+    co_await suspend_if_failed(index_);
+    co_await visit_rows(entries);
+  }
+}
+
+std::vector<ObjectRowEntry> ObjectIndex::verify_step(ScanStep step) {
+  std::vector<ObjectRowEntry> entries;
+  auto& [next_row_key, remainders] = *verification_;
+  for (; step.has_row(); step.advance_key()) {
+    if (step.get_value().empty()) continue;
+    const auto [pool, key] = parse_object_row_key(step.get_key());
+    ObjectRow row = decode_object_row(step.get_value());
+    if (!is_visible(pool, row)) continue;
+    remainders[row.generation] += -VersionDigest::from_version(key, row.info.sequence);
+    if (row.has_record()) {
+      locations_.verify_location(locations_.hash_key(row.generation, key), row.location);
+    }
+    entries.push_back({{pool, row.pg_index}, std::string(key), std::move(row)});
+  }
+  if (const std::optional<std::string_view> row_key = step.get_next_key()) {
+    next_row_key = *row_key;
+    return entries;
+  }
+  for (const auto& [pg, pg_state] : state_.pgs) {
+    if (remainders[pg_state.generation] == VersionDigest()) continue;
+    index_.report_damage(fmt::format("the object rows of pg {} do not match their digest", pg));
+  }
+  verification_.reset();
+  return entries;
+}
+
+void ObjectIndex::update_verification(PoolId pool, std::string_view key, const ObjectRow& row,
+                                      bool is_added) {
+  if (!verification_ ||
+      std::string_view(make_object_row_key(pool, key)) < verification_->next_row_key) {
+    return;
+  }
+  const VersionDigest digest = VersionDigest::from_version(key, row.info.sequence);
+  verification_->remainders[row.generation] += is_added ? digest : -digest;
+}
+
 PgContents ObjectIndex::get_contents(PgId pg) const {
   const auto position = state_.pgs.find(pg);
   if (position == state_.pgs.end()) return {};
@@ -215,7 +271,8 @@ PgContents ObjectIndex::get_contents(PgId pg) const {
   return {{pg_state.object_count, pg_state.object_hash_sum},
           pg_state.usage,
           static_cast<uint64_t>(std::max<int64_t>(pg_state.upload_bytes, 0)),
-          pg_state.overhead_bytes};
+          pg_state.overhead_bytes,
+          pg_state.locator_digest};
 }
 
 Generation ObjectIndex::get_generation(PgId pg) const {
@@ -270,6 +327,7 @@ void ObjectIndex::link_row(PgId pg, std::string_view key, const ObjectRow& row) 
   IndexedPg& pg_state = state_.pgs.at(pg);
   sequences_.put_row(row.generation, sequence, key, !row.info.exists());
   pg_state.add_version(key, row.info);
+  update_verification(pg.pool, key, row, /*is_added=*/true);
   link_location(pg, key, row);
   if (row.info.exists()) {
     ++state_.object_count;
@@ -285,6 +343,7 @@ void ObjectIndex::unlink_row(PoolId pool, std::string_view key, const ObjectRow&
   unlink_location(pool, key, row);
   if (!is_visible(pool, row)) return;
   state_.pgs.at(PgId{pool, row.pg_index}).remove_version(key, row.info);
+  update_verification(pool, key, row, /*is_added=*/false);
   if (row.info.exists()) --state_.object_count;
 }
 

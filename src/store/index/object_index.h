@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
 #include <set>
 
 #include "store/index/empty_range_table.h"
@@ -27,6 +30,12 @@ struct ObjectRow {
 
 ObjectRow decode_object_row(std::string_view value);
 
+struct ObjectRowEntry {
+  PgId pg;
+  std::string key;
+  ObjectRow row;
+};
+
 struct IndexedPg {
   static constexpr size_t kVersion1FieldCount = 5;
   Generation generation = 0;
@@ -46,6 +55,7 @@ struct IndexedPg {
   RangeDigests expiring_digests;
   // See PgContents.
   uint64_t overhead_bytes = 0;
+  VersionDigest locator_digest;
 
   // Each updates the counts and digests.
   void add_version(std::string_view key, const ObjectInfo& info);
@@ -82,6 +92,7 @@ class ObjectIndex {
   ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, LocationTable& locations,
               ObjectCache& cache, const StoreOptions& options)
       : index_(index),
+        scanner_(scanner),
         sequences_(index, scanner),
         segments_(segments),
         locations_(locations),
@@ -101,8 +112,12 @@ class ObjectIndex {
   void prefetch_row(PgId pg, std::string_view key, Callback<> on_ready);
   void prefetch_rows(PgId pg, std::span<const StoredObject> objects, Callback<> on_ready);
   std::optional<ObjectRow> find_row(PgId pg, std::string_view key);
-  Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count);
+  Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count, RowPrefetcher prefetch_row);
   Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range);
+  // Passes all visible object rows to `visit_rows`, and reports damage if they do not match the
+  // digests of their pgs. One call may run at a time.
+  Task<void> verify_rows(
+      absl::FunctionRef<Task<void>(const std::vector<ObjectRowEntry>&)> visit_rows);
   PgContents get_contents(PgId pg) const;
   EmptyRangeTable& get_empty_ranges() { return empty_ranges_; }
   // Returns false if `row`, a row of `pool`, belongs to a pg that has been dropped.
@@ -152,7 +167,16 @@ class ObjectIndex {
     Sequence lowest_tombstone = 0;
   };
 
+  struct Verification {
+    std::string next_row_key;
+    // The digests of the rows from `next_row_key` on.
+    absl::flat_hash_map<Generation, VersionDigest> remainders;
+  };
+
   void migrate_rows();
+  // Advances `verification_`, or ends it after the last row. Returns the visible rows.
+  std::vector<ObjectRowEntry> verify_step(ScanStep step);
+  void update_verification(PoolId pool, std::string_view key, const ObjectRow& row, bool is_added);
   void remove_corruption_mark(const std::pair<PgId, std::string>& key);
   IndexedPg& get_or_create_pg(PgId pg);
   // Returns 0 for a pg without rows.
@@ -174,6 +198,7 @@ class ObjectIndex {
   Task<void> purge_tombstones(size_t max_count);
 
   Index& index_;
+  IndexScanner& scanner_;
   SequenceTable sequences_;
   SegmentTable& segments_;
   LocationTable& locations_;
@@ -185,6 +210,7 @@ class ObjectIndex {
   // Where the removal of dropped rows continues, so that it need not skip the erased rows.
   SequenceSelection dropped_rows_;
   Purge purge_;
+  std::optional<Verification> verification_;
   // Where list_corrupt_objects() continues, so that irreparable objects do not hide the others.
   std::pair<PgId, std::string> next_corrupt_key_;
   // The corrupt keys that its last call returned, and some of those that earlier calls returned.

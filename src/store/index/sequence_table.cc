@@ -78,16 +78,21 @@ Task<SequenceRows> SequenceTable::read_rows(SequenceSelection selection, size_t 
                       selection, max_count);
 }
 
-Task<SequenceRows> SequenceTable::scan_rows(SequenceSelection selection, size_t max_count) {
+Task<SequenceRows> SequenceTable::scan_rows(SequenceSelection selection, size_t max_count,
+                                            RowPrefetcher prefetch_row) {
   while (true) {
     SequenceRows scan = co_await read_rows(selection, max_count);
     std::vector<Future<>> prefetches;
     for (const SequenceRow& row : scan.rows) {
       const IndexKey row_key = make_object_row_key(selection.pool, row.key);
       if (index_.is_value_cached(row_key)) continue;
-      index_.prefetch_value(row_key, prefetches.emplace_back().get_callback());
+      if (prefetch_row) {
+        prefetch_row(row.key, prefetches.emplace_back().get_callback());
+      } else {
+        index_.prefetch_value(row_key, prefetches.emplace_back().get_callback());
+      }
     }
-    if (prefetches.empty()) co_return scan;
+    if (std::ranges::all_of(prefetches, &Future<>::is_ready)) co_return scan;
     for (const Future<>& prefetch : prefetches) co_await prefetch;
   }
 }

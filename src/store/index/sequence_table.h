@@ -31,6 +31,9 @@ struct SequenceSelection {
   bool has_only_tombstones = false;
 };
 
+// Calls the callback, possibly inside this call, once the object row of the key is cached.
+using RowPrefetcher = Callback<std::string_view, Callback<>>;
+
 // The keys of the current versions, by generation and descending sequence number.
 class SequenceTable {
  public:
@@ -40,8 +43,10 @@ class SequenceTable {
   void erase_row(Generation generation, Sequence sequence, std::string_view key);
 
   // Returns up to `max_count` of the newest selected rows, whose object rows are then cached. The
-  // result describes the index at the time that the task completes.
-  Task<SequenceRows> scan_rows(SequenceSelection selection, size_t max_count);
+  // result describes the index at the time that the task completes. If given, `prefetch_row`
+  // loads the rows that the index has not cached.
+  Task<SequenceRows> scan_rows(SequenceSelection selection, size_t max_count,
+                               RowPrefetcher prefetch_row = nullptr);
 
   // Reads all rows of `expected.range`, whose digest is `expected.digest` at the time of the call,
   // and returns their sequence numbers. Reports damage to the index if they have another digest.

@@ -78,6 +78,7 @@ LogEntry* find_record_entry(LogRecord& record) {
 StoredObject* find_record_object(LogRecord& record) {
   if (LogEntry* const entry = find_record_entry(record)) return &entry->object;
   if (auto* const copy = std::get_if<log_record::InsertCopy>(&record)) return &copy->object;
+  if (auto* const shard = std::get_if<log_record::InsertShard>(&record)) return &shard->object;
   return nullptr;
 }
 

@@ -6,6 +6,7 @@
 
 #include "protocol/object.h"
 #include "protocol/pg_record.h"
+#include "protocol/shard.h"
 #include "reckon/error.h"
 #include "store/log/block_checksums.h"
 
@@ -164,6 +165,30 @@ struct InsertPlaceholder {
   bool lacks_space = false;
 };
 
+// The next three need feature level 5. Their `pg` is a shard set, as that of a DropPg may be.
+
+// ShardStore::write_shard(). Also written by compaction. Replaces a shard with the same id.
+struct InsertShard {
+  PgId pg;
+  // The key, info and metadata of the ShardHeader, and the data of the shard.
+  StoredObject object;
+  Locator locator;
+
+  ShardId get_id() const { return {object.info.sequence, locator.content_hash}; }
+};
+
+struct InsertShardPlaceholder {
+  PgId pg;
+  ShardId id;
+  uint64_t key_hash = 0;
+};
+
+// ShardStore::erase_shard(). It leaves no row.
+struct EraseVersion {
+  PgId pg;
+  ShardId id;
+};
+
 }  // namespace log_record
 
 // The order of the alternatives is part of the disk format.
@@ -173,7 +198,8 @@ using LogRecord =
                  log_record::InstallStage, log_record::RemoveStages, log_record::InsertCopy,
                  log_record::AddClaim, log_record::RaisePurgeFloor, log_record::AddRequests,
                  log_record::DropPg, log_record::RaiseRequestFloor, log_record::BatchSummary,
-                 log_record::InsertPlaceholder>;
+                 log_record::InsertPlaceholder, log_record::InsertShard,
+                 log_record::InsertShardPlaceholder, log_record::EraseVersion>;
 
 struct LocatedRecord {
   static constexpr bool kHasFixedLayout = true;

@@ -76,9 +76,11 @@ SegmentLog::SegmentLog(Scheduler& scheduler, StoreState& state, const LogEnd& en
 RecordLocation SegmentLog::append_record(LogRecord& record) {
   const RecordLocation location = buffer_record(record);
   changes_.push_back({record, location});
-  // Recovery copies are unlikely to be read soon.
-  if (std::holds_alternative<log_record::InsertCopy>(record))
+  // Recovery copies and shards are unlikely to be read soon.
+  if (std::holds_alternative<log_record::InsertCopy>(record) ||
+      std::holds_alternative<log_record::InsertShard>(record)) {
     recovery_data_bytes_ += location.data_size;
+  }
   bypasses_cache_ |= recovery_data_bytes_ >= options_.direct_write_bytes;
   end_batch_if_full();
   return location;

@@ -45,7 +45,8 @@ Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
                         .scrub = state.scrub,
                         .has_verified_rows = true,
                         .relocation_segment_count = state.segments.get_relocation_segment_count(),
-                        .locations = state.locations.save_state()};
+                        .locations = state.locations.save_state(),
+                        .shards = state.shards.get_state()};
   state.index->put_value(IndexKey(IndexTable::Checkpoint), encode_stored(checkpoint).view());
   return state.index->begin_checkpoint();
 }

@@ -19,8 +19,9 @@ struct Checkpoint {
   bool has_verified_rows = false;
   // See SegmentTable::get_relocation_segment_count().
   uint64_t relocation_segment_count = 0;
-  // Feature level 5.
+  // These two need feature level 5.
   LocationTable::State locations;
+  ShardIndex::State shards;
 };
 
 std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments);

@@ -37,7 +37,13 @@ Task<void> LocationLoader::update_table() {
       loads_.spawn(load_partitions(index, loads[index].get_callback()));
     }
     for (const Future<>& load : loads) co_await load;
-    if (!table_.is_complete()) co_await scan_object_rows();
+    if (!table_.is_complete()) {
+      RECKON_COUNT_EVENT("store_location_table_scanned");
+      table_.begin_scan();
+      co_await scan_table(IndexTable::Objects);
+      co_await scan_table(IndexTable::Shards);
+      table_.finish_scan();
+    }
     spdlog::info("loaded the location table: entry_count={} duration_ms={}",
                  table_.get_entry_count(), (scheduler_.get_time() - start_time) / 1ms);
   }
@@ -56,23 +62,27 @@ Task<void> LocationLoader::load_partitions(size_t first_index, Callback<> on_don
 }
 
 // A row that changes during the scan updates the table itself, whether or not it was scanned.
-Task<void> LocationLoader::scan_object_rows() {
-  RECKON_COUNT_EVENT("store_location_table_scanned");
-  table_.begin_scan();
-  const std::string prefix{IndexKey(IndexTable::Objects)};
+Task<void> LocationLoader::scan_table(IndexTable table) {
+  const std::string prefix{IndexKey(table)};
   for (std::optional<std::string> start_key = prefix; start_key;) {
     co_await state_.scanner.yield_to_loop();
     ScanStep step = co_await state_.scanner.open_step(prefix, *start_key);
     for (; step.has_row(); step.advance_key()) {
-      if (step.get_value().empty()) continue;
-      const ObjectRow row = decode_object_row(step.get_value());
-      if (!row.has_record()) continue;
-      const std::string_view key = parse_object_row_key(step.get_key()).second;
-      table_.add_scanned_location(table_.hash_key(row.generation, key), row.location);
+      if (!step.get_value().empty()) add_scanned_row(step.get_key(), step.get_value());
     }
     start_key = step.get_next_key();
   }
-  table_.finish_scan();
+}
+
+void LocationLoader::add_scanned_row(std::string_view row_key, std::string_view value) {
+  if (static_cast<IndexTable>(row_key.front()) == IndexTable::Shards) {
+    const auto [generation, version, row] = ShardRowEntry::parse_row(row_key, value);
+    if (!row.has_record()) return;
+    table_.add_scanned_location(state_.shards.hash_key(generation, version), row.location);
+  } else if (const ObjectRow row = decode_object_row(value); row.has_record()) {
+    const std::string_view key = parse_object_row_key(row_key).second;
+    table_.add_scanned_location(table_.hash_key(row.generation, key), row.location);
+  }
 }
 
 // An earlier release would change the object rows without the table's rows.

@@ -20,7 +20,8 @@ class LocationLoader {
   Task<void> update_table();
   // One of several concurrent tasks, which take the partitions in turn.
   Task<void> load_partitions(size_t first_index, Callback<> on_done);
-  Task<void> scan_object_rows();
+  Task<void> scan_table(IndexTable table);
+  void add_scanned_row(std::string_view row_key, std::string_view value);
   Task<bool> can_save_table();
   Task<void> save_partitions();
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "store/log/relocation_log.h"
-#include "store/log/segment_log.h"
+#include "store/maintenance/segment_reader.h"
 
 namespace reckon {
 
@@ -33,14 +33,7 @@ class RecordRelocator {
     RecordLocation location;
   };
 
-  // Advances `position_` through `window`, which starts there, and returns the object records that
-  // it passes. The data of the last one may lie beyond `window`.
-  std::vector<LocatedRecord> scan_headers(const Bytes& window);
-  Future<> prefetch_rows(auto&& records);
-  bool is_live(LocatedRecord& record);
-  // Moves the row of the live record `original`, an InsertCopy, to `location`.
-  void apply_copy(LocatedRecord original, const RecordLocation& location);
-  // `contents` starts with the encoded `record`. Returns the size of the copy, or 0.
+  // `contents` is the encoded `record`. Returns the size of the copy, or 0.
   uint64_t relocate_if_live(LocatedRecord& record, const Bytes& contents);
   // Waits for the preceding write, and starts one for `pending_copies_`.
   Task<void> start_write();
@@ -52,9 +45,8 @@ class RecordRelocator {
   SegmentLog& log_;
   RelocationLog* relocation_log_;
   Mode mode_;
-  LogPosition position_;
-  uint64_t segment_size_;
-  uint64_t next_read_size_;
+  SegmentNumber number_;
+  SegmentReader reader_;
   // The last write's padding is new garbage, which reduces the result of relocate_next_records().
   uint64_t uncharged_padding_bytes_;
   std::vector<PendingCopy> pending_copies_;

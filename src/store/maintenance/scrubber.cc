@@ -6,13 +6,6 @@
 namespace reckon {
 namespace {
 
-// At most 2,000 objects and 64 MiB per second: 15 million objects and 10 TB take two days.
-constexpr Duration kDelayPerObject = 500us;
-constexpr Duration kDelayPerMebibyte = 15625us;
-constexpr size_t kObjectsPerStep = 16;
-// Verifying this many index rows counts as one object.
-constexpr size_t kRowsPerObject = 16;
-constexpr Duration kRepairPollInterval = 100ms;
 // A series of corruption marks ends after this time without one.
 constexpr Duration kMarkSaveDelay = 5s;
 // The pause between two scrubs for unlisted corruption while the listed keys are not repaired.
@@ -20,12 +13,11 @@ constexpr Duration kMaxRepetitionDelay = 1min;
 
 }  // namespace
 
-Scrubber::Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader,
-                   KeyScanner& key_scanner, Checkpointer& checkpointer)
+Scrubber::Scrubber(Scheduler& scheduler, StoreState& state, SegmentLog& log, ObjectReader& reader,
+                   Checkpointer& checkpointer)
     : scheduler_(scheduler),
       state_(state),
-      reader_(reader),
-      key_scanner_(key_scanner),
+      pass_(scheduler, state, log, reader),
       checkpointer_(checkpointer),
       timer_(scheduler),
       task_(scheduler, [this] { return run_scrubs(); }) {
@@ -36,6 +28,7 @@ Scrubber::Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader
   if (std::exchange(state_.scrub.has_unsaved_marks, false))
     state_.objects.set_unlisted_corruption(true);
   state_.objects.set_corruption_listener([this] { save_marks(); });
+  state_.shards.set_corruption_listener([this] { save_marks(); });
 }
 
 void Scrubber::request_scrub() {
@@ -92,8 +85,7 @@ void Scrubber::begin_scrub() {
 
 Task<void> Scrubber::finish_scrub() {
   timer_.cancel();
-  co_await scrub_objects();
-  for (const PgId pg : state_.replicas.list_pgs()) co_await verify_rows(pg);
+  co_await pass_.scrub_records();
   co_await scrub_other_files();
   ++state_.statistics.completed_scrub_count;
   RECKON_COUNT_EVENT("store_scrub_completed");
@@ -101,51 +93,6 @@ Task<void> Scrubber::finish_scrub() {
   // Also moves the start of replay past any corrupt record.
   checkpointer_.request_checkpoint();
   schedule_scrub();
-}
-
-Task<void> Scrubber::scrub_objects() {
-  ScrubProgress& progress = state_.scrub;
-  const auto& pgs = state_.objects.get_state().pgs;
-  while (true) {
-    const auto next_pg = pgs.lower_bound(PgId{progress.pool, 0});
-    if (next_pg == pgs.end()) co_return;
-    const PoolId pool = next_pg->first.pool;
-    const KeyRange range{.start_key = pool == progress.pool ? progress.key : ""};
-    KeyScan scan = co_await key_scanner_.scan_keys({pool, range, kObjectsPerStep});
-    const size_t object_count = scan.objects.empty() ? kObjectsPerStep : scan.objects.size();
-    const uint64_t byte_count = co_await read_objects(std::move(scan.objects));
-    state_.statistics.scrubbed_bytes += byte_count;
-    // A checkpoint must not save a position after objects that are still unread.
-    progress.pool = scan.next_key ? pool : PoolId{pool.value + 1};
-    progress.key = scan.next_key.value_or("");
-    co_await sleep_for(scheduler_, std::max<Duration>(kDelayPerObject * object_count,
-                                                      kDelayPerMebibyte * byte_count / kMiB));
-  }
-}
-
-Task<uint64_t> Scrubber::read_objects(std::vector<IndexedObject> objects) {
-  uint64_t byte_count = 0;
-  for (const IndexedObject& object : objects) {
-    while (!state_.objects.can_mark_corrupt()) co_await sleep_for(scheduler_, kRepairPollInterval);
-    const Future<> prefetch;
-    state_.objects.prefetch_row(object.pg, object.key, prefetch.get_callback());
-    co_await prefetch;
-    const Future<Result<StoredObject>> read;
-    reader_.read_from_log(object.pg, object.key, {}, ReadSource::Disk, read.get_callback());
-    if (const auto stored = co_await read) byte_count += stored->data.size();
-  }
-  co_return byte_count;
-}
-
-Task<void> Scrubber::verify_rows(PgId pg) {
-  ObjectIndex& objects = state_.objects;
-  for (SequenceRange range{0, std::numeric_limits<Sequence>::max()}; !range.is_empty();) {
-    const SequenceScan scan =
-        co_await objects.scan_sequences(pg, range, kObjectsPerStep * kRowsPerObject);
-    co_await objects.list_verified_sequences(pg, {scan.remainder.through, range.through});
-    range = scan.remainder;
-    co_await sleep_for(scheduler_, kDelayPerObject * scan.objects.size() / kRowsPerObject);
-  }
 }
 
 // Otherwise damage to these could accumulate on many nodes, unnoticed until all of them restart.

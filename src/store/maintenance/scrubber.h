@@ -1,19 +1,16 @@
 #pragma once
 
 #include "store/maintenance/checkpoint.h"
-#include "store/read/key_scanner.h"
-#include "store/read/object_reader.h"
+#include "store/maintenance/scrub_pass.h"
 
 namespace reckon {
 
 // Reads every object and the index once per scrub interval, at a limited rate, so that corruption
 // is found while other holders still have intact copies. Checkpoints save its progress.
-//
-// While the list of corrupt keys is full, a scrub advances only as fast as repairs are attempted.
-// If a key was displaced from the list, the scrub is repeated.
+// If a key was displaced from the list of corrupt keys, the scrub is repeated.
 class Scrubber {
  public:
-  Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader, KeyScanner& key_scanner,
+  Scrubber(Scheduler& scheduler, StoreState& state, SegmentLog& log, ObjectReader& reader,
            Checkpointer& checkpointer);
 
   // Starts a whole scrub now, or after the one that is running.
@@ -30,17 +27,11 @@ class Scrubber {
   Task<void> run_scrubs();
   void begin_scrub();
   Task<void> finish_scrub();
-  Task<void> scrub_objects();
-  // Returns the size of the intact ones.
-  Task<uint64_t> read_objects(std::vector<IndexedObject> objects);
-  // Checks the sequence rows against the digests, and the object rows against the sequence rows.
-  Task<void> verify_rows(PgId pg);
   Task<void> scrub_other_files();
 
   Scheduler& scheduler_;
   StoreState& state_;
-  ObjectReader& reader_;
-  KeyScanner& key_scanner_;
+  ScrubPass pass_;
   Checkpointer& checkpointer_;
   bool is_scrub_requested_ = false;
   Timer timer_;

@@ -22,16 +22,18 @@ constexpr uint64_t kUnmergedDivisor = 16;
 SpaceBudget compute_space_budget(const StoreState& state) {
   const StoreUsage usage = state.segments.get_usage();
   const ObjectIndex::State& objects = state.objects.get_state();
+  const ShardIndex::State& shards = state.shards.get_state();
   const uint64_t min_margin = kMinMarginSegmentCount * state.options.min_segment_bytes;
   const uint64_t margin = std::max(usage.live_bytes / kMarginDivisor, min_margin);
   const uint64_t tolerated_garbage =
-      min_margin +
-      std::max(usage.live_bytes / kGarbageDivisor, objects.object_count * kGarbageBytesPerObject);
+      min_margin + std::max(usage.live_bytes / kGarbageDivisor,
+                            (objects.object_count + shards.row_count) * kGarbageBytesPerObject);
 
   const uint64_t lowest_limit = usage.live_bytes + state.index->get_disk_bytes() +
                                 tolerated_garbage + kCompactionMarginCount * margin;
   const uint64_t preferred_limit =
-      std::min(objects.data_bytes * kLimitPercent / 100, state.segments.get_usable_bytes());
+      std::min((objects.data_bytes + shards.data_bytes) * kLimitPercent / 100,
+               state.segments.get_usable_bytes());
   const uint64_t limit = std::max(preferred_limit, lowest_limit);
   // Pending entries are not garbage, and a throttle that they triggered would keep them pending.
   const uint64_t pending_bytes = state.replicas.count_pending_bytes();

@@ -6,6 +6,10 @@
 namespace reckon {
 namespace {
 
+// Nearly all headers are shorter, apart from the padding of large records. The row of a longer one
+// comes from the index.
+constexpr uint32_t kHeaderPrefetchSize = 1536;
+
 // Returns null if `located` is invalid or belongs to another key with the same hash.
 StoredObject* find_matching_object(std::optional<LocatedRecord>& located, PgId pg,
                                    std::string_view key) {
@@ -21,7 +25,7 @@ StoredObject* find_matching_object(std::optional<LocatedRecord>& located, PgId p
 
 std::optional<RecordExtent> LocatedReader::find_small_record(PgId pg, std::string_view key) const {
   const std::optional<RecordExtent> extent = state_.objects.find_extent(pg, key);
-  if (!extent || !extent->has_data || state_.objects.is_corrupt(pg, key)) return std::nullopt;
+  if (!extent || !extent->is_small || state_.objects.is_corrupt(pg, key)) return std::nullopt;
   return extent;
 }
 
@@ -76,7 +80,9 @@ void LocatedReader::prefetch_object(PgId pg, std::string_view key, Callback<> on
     }
     state_.objects.prefetch_row(pg, key, std::move(on_ready));
   };
-  log_.read_range(extent->position, extent->size, guard_.bind(std::move(handle_contents)));
+  const size_t size = kHeaderPrefetchSize + (extent->is_small ? 0 : File::kSectorSize);
+  log_.read_range(extent->position, std::min<size_t>(extent->size, size),
+                  guard_.bind(std::move(handle_contents)));
 }
 
 }  // namespace reckon

@@ -41,7 +41,12 @@ void ReplicaTable::apply_record(LogRecord&& record, const RecordLocation& locati
           raise_request_floor(change.floor);
         } else if constexpr (std::is_same_v<Change, log_record::StageEntry>) {
           stage_entries_.emplace_back(std::move(change.entry), location);
+        } else if constexpr (std::is_same_v<Change, log_record::InsertShard> ||
+                             std::is_same_v<Change, log_record::InsertShardPlaceholder> ||
+                             std::is_same_v<Change, log_record::EraseVersion>) {
+          shards_.apply_record(record, location);
         } else if constexpr (std::is_same_v<Change, log_record::DropPg>) {
+          if (change.pg.is_shard_set()) return shards_.apply_record(record, location);
           apply_change(replicas_[change.pg], change);
         } else {
           Replica& replica = replicas_[change.pg];

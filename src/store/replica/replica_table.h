@@ -7,6 +7,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "store/index/object_index.h"
+#include "store/index/shard_index.h"
 #include "store/replica/request_table.h"
 
 namespace reckon {
@@ -58,7 +59,8 @@ class ReplicaTable {
     std::optional<ClusterTime> queued_expiry_time;
   };
 
-  ReplicaTable(Index& index, ObjectIndex& objects) : index_(index), objects_(objects) {}
+  ReplicaTable(Index& index, ObjectIndex& objects, ShardIndex& shards)
+      : index_(index), objects_(objects), shards_(shards) {}
 
   void apply_record(LogRecord&& record, const RecordLocation& location);
 
@@ -109,6 +111,7 @@ class ReplicaTable {
 
   Index& index_;
   ObjectIndex& objects_;
+  ShardIndex& shards_;
   absl::node_hash_map<PgId, Replica> replicas_;
   // These two keep periodic work independent of the number of idle pgs. The first has at least the
   // pgs with pending or staged entries, and the second each pg with request rows, by its lowest.

@@ -36,6 +36,7 @@ class FaultyIndexStore final : public Store {
   std::vector<RangeDigest> list_expiring_ranges(PgId pg) const override;
 
   StoreId get_store_id() const override { return store_.get_store_id(); }
+  ShardStore& get_shards() override { return store_.get_shards(); }
   StoreUsage get_usage() const override { return store_.get_usage(); }
   StoreStatistics get_statistics() const override { return store_.get_statistics(); }
   bool is_over_budget() const override { return store_.is_over_budget(); }

@@ -10,7 +10,7 @@
 namespace reckon {
 namespace {
 
-TEST(LocationEntry, ExtentCoversTheRecordOrItsHeaderWithinTheSameSectors) {
+TEST(LocationEntry, ExtentCoversTheRecordAndLittleMore) {
   std::mt19937_64 random(1);
   for (int count = 0; count < 100'000; ++count) {
     const SegmentNumber segment = random() % (1 << 27) + (count % 2) * kFirstRelocationSegment;
@@ -20,10 +20,11 @@ TEST(LocationEntry, ExtentCoversTheRecordOrItsHeaderWithinTheSameSectors) {
     const RecordExtent extent = LocationEntry::from_location(7, location).value().get_extent();
     ASSERT_EQ(extent.position, location.position);
     const uint64_t offset = location.position.offset;
-    const uint64_t size = extent.has_data ? location.get_size() : location.header_size;
+    const uint64_t size = location.get_size();
     ASSERT_GE(extent.size, size);
-    ASSERT_EQ(round_up_to_sector(offset + extent.size), round_up_to_sector(offset + size));
-    ASSERT_TRUE(extent.has_data || location.get_size() > kDataBlockSize);
+    ASSERT_LE(round_up_to_sector(offset + extent.size) - round_up_to_sector(offset + size),
+              size < 252 * kKiB ? 0 : 12 * kKiB);
+    ASSERT_TRUE(extent.is_small || location.get_size() > kDataBlockSize);
   }
 }
 
@@ -31,7 +32,7 @@ TEST(LocationEntry, RefusesLocationsThatDoNotFit) {
   EXPECT_FALSE(LocationEntry::from_location(0, {{1 << 27, 0}, 100, 0}));
   EXPECT_FALSE(LocationEntry::from_location(0, {{kFirstRelocationSegment + (1 << 27), 0}, 100, 0}));
   EXPECT_FALSE(LocationEntry::from_location(0, {{1, 64 * kGiB}, 100, 0}));
-  EXPECT_FALSE(LocationEntry::from_location(0, {{1, 0}, 32 * kKiB, 0}));
+  EXPECT_FALSE(LocationEntry::from_location(0, {{1, 0}, kMiB, kMiB}));
 }
 
 TEST(LocationSet, AgreesWithAReferenceSetWhileItGrowsAndShrinks) {

@@ -101,13 +101,32 @@ TEST_F(StoreScrubTest, CorruptionThatReadsFoundSurvivesARestart) {
   EXPECT_EQ(count_unreadable_objects(), 0);
 }
 
+TEST_F(StoreScrubTest, FindsACorruptHeaderWhileTheRecordsBeforeItAreDeleted) {
+  options.min_segment_bytes = options.max_segment_bytes = kMiB;
+  ASSERT_TRUE(restart_store());
+  put_objects("a", 2000, /*is_corrupt=*/false);
+  for (const auto& [name, contents] : disk.take_snapshot()) {
+    if (!name.starts_with("segment-")) continue;
+    for (size_t offset = 0; (offset = contents.find("oa1900", offset)) != std::string::npos;) {
+      disk.corrupt_byte(name, offset++);
+    }
+  }
+  get_store().start_scrub();
+  ASSERT_TRUE(run_until([&] { return get_store().get_statistics().scrubbed_bytes > 0; }, 1s));
+  for (int index = 0; index < 10; ++index) delete_object(fmt::format("a{:04}", index));
+  run_for(1min);
+  EXPECT_THAT(get_store().get_corrupt_keys(), testing::ElementsAre(std::pair(kTestPg, "oa1900")));
+}
+
 class InterruptedScrubTest : public StoreScrubTest {
  protected:
   void SetUp() override {
     StoreScrubTest::SetUp();
     put_objects("a", 3000, /*is_corrupt=*/false);
     get_store().start_scrub();
-    run_for(100ms);
+    // The first object has been read, and the last has not.
+    ASSERT_TRUE(
+        run_until([&] { return get_store().get_statistics().scrubbed_bytes >= 10'000; }, 1s));
     force_checkpoint();
     ASSERT_TRUE(get_store().get_statistics().is_scrubbing);
     ASSERT_TRUE(restart_store());

@@ -1,0 +1,63 @@
+#include "store/index/record_rows.h"
+
+namespace reckon {
+
+std::optional<IndexKey> RecordRows::find_row_key(LogRecord& record) const {
+  if (const auto* const erasure = std::get_if<log_record::EraseVersion>(&record)) {
+    return shards_.make_row_key(erasure->pg, erasure->id.version);
+  }
+  const StoredObject* const object = find_record_object(record);
+  if (object == nullptr) return std::nullopt;
+  const PgId pg = *find_record_pg(record);
+  return pg.is_shard_set() ? shards_.make_row_key(pg, object->info.sequence)
+                           : make_object_row_key(pg.pool, object->key);
+}
+
+void RecordRows::prefetch_liveness(LocatedRecord& located, Callback<> on_ready) {
+  const PgId pg = *find_record_pg(located.record);
+  const StoredObject& object = *find_record_object(located.record);
+  if (pg.is_shard_set()) {
+    // The row of a live shard is needed too if the set has corruption marks.
+    if (!shards_.has_location(pg, object.info.sequence, located.location).has_value() ||
+        shards_.get_contents(pg).corrupt_count > 0) {
+      return shards_.prefetch_row(pg, object.info.sequence, std::move(on_ready));
+    }
+  } else if (!objects_.has_location(pg, object.key, located.location).has_value()) {
+    return objects_.prefetch_row(pg, object.key, std::move(on_ready));
+  }
+  on_ready();
+}
+
+bool RecordRows::check_liveness(LocatedRecord& located) {
+  const PgId pg = *find_record_pg(located.record);
+  const StoredObject& object = *find_record_object(located.record);
+  return pg.is_shard_set() ? shards_.check_liveness(pg, object.info.sequence, located.location)
+                           : objects_.check_liveness(pg, object.key, located.location);
+}
+
+void RecordRows::move_row(LocatedRecord& original, const RecordLocation& location) {
+  if (const auto* const shard = std::get_if<log_record::InsertShard>(&original.record)) {
+    shards_.cache_row(*shard, original.location);
+    return shards_.apply_record(original.record, location);
+  }
+  const PgId pg = *find_record_pg(original.record);
+  const StoredObject& object = *find_record_object(original.record);
+  objects_.cache_row(pg, object, original.location);
+  objects_.insert_version(pg, object, location);
+}
+
+void RecordRows::mark_corrupt(LocatedRecord& located) {
+  const PgId pg = *find_record_pg(located.record);
+  const StoredObject& object = *find_record_object(located.record);
+  if (const auto* const shard = std::get_if<log_record::InsertShard>(&located.record)) {
+    shards_.cache_row(*shard, located.location);
+    return shards_.mark_corrupt(pg, object.info.sequence, located.location.position);
+  }
+  objects_.cache_row(pg, object, located.location);
+  const std::optional<ObjectRow> row = objects_.find_row(pg, object.key);
+  if (row && row->has_record() && row->location.position == located.location.position) {
+    objects_.mark_corrupt(pg, object.key);
+  }
+}
+
+}  // namespace reckon

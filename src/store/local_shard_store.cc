@@ -1,0 +1,132 @@
+#include "store/local_shard_store.h"
+
+#include "common/assertion.h"
+#include "common/result.h"
+#include "store/index/lookup_barrier.h"
+#include "store/read/shard_reader.h"
+
+namespace reckon {
+namespace {
+
+class LocalShardStore final : public ShardStore {
+ public:
+  LocalShardStore(StoreState& state, SegmentLog& log, WriteThrottle& throttle,
+                  Callback<LogRecord&&> write_change)
+      : state_(state),
+        shards_(state.shards),
+        log_(log),
+        throttle_(throttle),
+        write_change_(std::move(write_change)) {}
+
+  Task<Result<uint64_t>> write_shard(PgId set, Shard shard) override {
+    ShardHeader& header = shard.header;
+    // Replay would take an invalid record for the end of the log.
+    if (!shard.is_valid() || !header.is_valid() || !header.info.is_valid() ||
+        set != set.get_shard_set(header.slot)) {
+      co_return make_error(ErrorCode::InvalidArgument,
+                           "the shard of slot {} is not a valid shard of set {}", header.slot, set);
+    }
+    const ShardId id = header.get_id();
+    co_await wait_for_row(set, id.version);
+    const std::optional<ShardRow> row = shards_.find_row(set, id.version);
+    if (!row || (row->is_corrupt && row->content_hash == id.content_hash)) {
+      if (state_.segments.get_usage().is_full) {
+        state_.segments.request_space_measurement();
+        co_return make_error(ErrorCode::NoSpace, "the store has no space for a shard of set {}",
+                             set);
+      }
+      write_change_(log_record::InsertShard{set,
+                                            {std::move(header.key), std::move(header.info),
+                                             std::move(header.metadata), std::move(shard.data)},
+                                            std::move(header.locator)});
+    }
+    co_await sync_changes();
+    co_return row ? row->content_hash : id.content_hash;
+  }
+
+  Task<uint64_t> write_placeholder(PgId set, ShardId id, uint64_t key_hash) override {
+    co_await wait_for_row(set, id.version);
+    const std::optional<ShardRow> row = shards_.find_row(set, id.version);
+    if (!row) write_change_(log_record::InsertShardPlaceholder{set, id, key_hash});
+    co_await sync_changes();
+    co_return row ? row->content_hash : id.content_hash;
+  }
+
+  Task<void> erase_shard(PgId set, ShardId id) override {
+    co_await wait_for_row(set, id.version);
+    const std::optional<ShardRow> row = shards_.find_row(set, id.version);
+    if (row && row->content_hash == id.content_hash) {
+      write_change_(log_record::EraseVersion{set, id});
+    }
+    co_await sync_changes();
+  }
+
+  Task<void> drop_set(PgId set) override {
+    co_await wait_for_earlier_changes();
+    if (shards_.get_state().sets.contains(set)) write_change_(log_record::DropPg{set});
+    co_await sync_changes();
+  }
+
+  Task<Result<Shard>> read_shard(PgId set, ShardId id) override {
+    return read_stored_shard(state_, log_, set, id);
+  }
+
+  Task<ShardScan> scan_shards(PgId set, Sequence first_version, size_t max_count) override {
+    const ShardIndex::RowScan rows = co_await shards_.scan_rows(set, first_version, max_count);
+    ShardScan scan{.next_version = rows.next_version};
+    for (const ShardRowEntry& entry : rows.entries) {
+      scan.shards.push_back({entry.get_id(), entry.row.key_hash, entry.row.is_corrupt});
+    }
+    // After a failed read of the index, the process stops and this never completes.
+    co_await sync_changes();
+    co_return scan;
+  }
+
+  Task<ShardSetContents> fetch_contents(PgId set) override {
+    const ShardSetContents contents = shards_.get_contents(set);
+    co_await sync_changes();
+    co_return contents;
+  }
+
+  std::vector<PgId> list_sets() const override {
+    const auto sets = std::views::keys(shards_.get_state().sets);
+    return {sets.begin(), sets.end()};
+  }
+
+ private:
+  Future<> wait_for_earlier_changes() {
+    Future<> turn;
+    lookups_.delay_callback(turn.get_callback())();
+    return turn;
+  }
+
+  // Completes in call order, once the row is in memory.
+  Future<> wait_for_row(PgId set, Sequence version) {
+    RECKON_ASSERT(set.is_shard_set(), "pg={}", set);
+    shards_.prefetch_row(set, version, lookups_.begin_lookup());
+    return wait_for_earlier_changes();
+  }
+
+  Future<> sync_changes() {
+    Future<> sync;
+    throttle_.sync_records(sync.get_callback());
+    return sync;
+  }
+
+  StoreState& state_;
+  ShardIndex& shards_;
+  SegmentLog& log_;
+  WriteThrottle& throttle_;
+  Callback<LogRecord&&> write_change_;
+  LookupBarrier lookups_;
+};
+
+}  // namespace
+
+std::unique_ptr<ShardStore> create_local_shard_store(StoreState& state, SegmentLog& log,
+                                                     WriteThrottle& throttle,
+                                                     Callback<LogRecord&&> write_change) {
+  return std::make_unique<LocalShardStore>(state, log, throttle, std::move(write_change));
+}
+
+}  // namespace reckon

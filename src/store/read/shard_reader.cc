@@ -1,0 +1,52 @@
+#include "store/read/shard_reader.h"
+
+#include "common/result.h"
+
+namespace reckon {
+namespace {
+
+// Returns nothing unless an intact record of that shard is at `position`.
+Task<std::optional<Shard>> read_shard_record(StoreState& state, SegmentLog& log, PgId set,
+                                             ShardId id, LogPosition position, size_t size) {
+  const Result<Bytes> contents = co_await log.read_range(position, size, ReadSource::Disk);
+  auto located = contents ? state.codec.decode_record(*contents, position) : std::nullopt;
+  auto* const record = located ? std::get_if<log_record::InsertShard>(&located->record) : nullptr;
+  if (record == nullptr || record->pg != set || record->get_id() != id) co_return std::nullopt;
+  auto& [key, info, metadata, data] = record->object;
+  co_return Shard{{static_cast<SlotIndex>(set.get_shard_slot()), std::move(record->locator),
+                   std::move(key), std::move(info), std::move(metadata)},
+                  std::move(data)};
+}
+
+Future<> prefetch_shard_row(ShardIndex& shards, PgId set, Sequence version) {
+  Future<> prefetch;
+  shards.prefetch_row(set, version, prefetch.get_callback());
+  return prefetch;
+}
+
+}  // namespace
+
+Task<Result<Shard>> read_stored_shard(StoreState& state, SegmentLog& log, PgId set, ShardId id) {
+  if (const std::optional<RecordExtent> extent = state.shards.find_extent(set, id.version)) {
+    auto shard = co_await read_shard_record(state, log, set, id, extent->position, extent->size);
+    if (shard) co_return std::move(*shard);
+  }
+  co_await prefetch_shard_row(state.shards, set, id.version);
+  const std::optional<ShardRow> row = state.shards.find_row(set, id.version);
+  if (!row || row->content_hash != id.content_hash) {
+    co_return make_error(ErrorCode::NotFound,
+                         "shard set {} has no version {} with content_hash={:016x}", set,
+                         id.version, id.content_hash);
+  }
+  if (row->has_record()) {
+    const LogPosition position = row->location.position;
+    auto shard =
+        co_await read_shard_record(state, log, set, id, position, row->location.get_size());
+    if (shard) co_return std::move(*shard);
+    state.shards.mark_corrupt(set, id.version, position);
+  }
+  co_return make_error(ErrorCode::Corrupt, "version {} of shard set {} is unreadable or corrupt",
+                       id.version, set);
+}
+
+}  // namespace reckon

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "store/log/segment_log.h"
+#include "store/store_state.h"
+
+namespace reckon {
+
+// See ShardStore::read_shard(). Bypasses the page cache, and marks a corrupt shard.
+Task<Result<Shard>> read_stored_shard(StoreState& state, SegmentLog& log, PgId set, ShardId id);
+
+}  // namespace reckon
