@@ -5,6 +5,8 @@ namespace {
 
 // Of the object data. It leaves slack for the files that the index writes while it merges.
 constexpr uint64_t kLimitPercent = 148;
+// Further slack for the padding of the writes in flight, which a percentage of a tiny store lacks.
+constexpr uint64_t kPaddingSlackBytes = 4 * File::kSectorSize;
 // The thresholds lie whole margins below the limit. A margin is this fraction of the live bytes,
 // which is about three segments, and at least this many of the smallest segments.
 constexpr uint64_t kMarginDivisor = 32;
@@ -31,9 +33,9 @@ SpaceBudget compute_space_budget(const StoreState& state) {
 
   const uint64_t lowest_limit = usage.live_bytes + state.index->get_disk_bytes() +
                                 tolerated_garbage + kCompactionMarginCount * margin;
-  const uint64_t preferred_limit =
-      std::min((objects.data_bytes + shards.data_bytes) * kLimitPercent / 100,
-               state.segments.get_usable_bytes());
+  const uint64_t data_limit = (objects.data_bytes + shards.data_bytes) * kLimitPercent / 100;
+  const uint64_t preferred_limit = std::min(data_limit - std::min(data_limit, kPaddingSlackBytes),
+                                            state.segments.get_usable_bytes());
   const uint64_t limit = std::max(preferred_limit, lowest_limit);
   // Pending entries are not garbage, and a throttle that they triggered would keep them pending.
   const uint64_t pending_bytes = state.replicas.count_pending_bytes();
