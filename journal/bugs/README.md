@@ -17,7 +17,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-10](CLIENT-10.md) | Fixed | `close()` waited for calls that began after it |
 | [CLIENT-11](CLIENT-11.md) | Fixed | Transfers that never stalled timed out |
 | [CLIENT-12](CLIENT-12.md) | Fixed | `BufferError` from a failed put, and chunks left by `close()` |
-| [CLIENT-13](CLIENT-13.md) | Partly fixed | A half-done completion of release 0.1 replaced a later write |
+| [CLIENT-13](CLIENT-13.md) | Fixed in 0.5 | A half-done completion of release 0.1 replaced a later write |
 | [CLIENT-20](CLIENT-20.md) | Fixed | A silent first address of a name blocks its other addresses |
 | [CLIENT-21](CLIENT-21.md) | Fixed | Concurrent large gets timed out on a steady link |
 | [CLIENT-30](CLIENT-30.md) | Fixed | A child that was forked directly after `open_writer()` hung |
@@ -92,7 +92,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-11](REC-11.md) | Fixed | A restarting node confirmed that a pool with objects was empty |
 | [REC-12](REC-12.md) | Fixed | `scrub restore` reported success for a large object without chunks |
 | [REC-20](REC-20.md) | Fixed | A confirmation round could outlive its activation |
-| [REC-21](REC-21.md) | Partly fixed | A quota ignored pgs that had moved to a wholly new replica set |
+| [REC-21](REC-21.md) | Fixed in 0.5 | A quota ignored pgs that had moved to a wholly new replica set |
 | [REC-22](REC-22.md) | Fixed | Receipts kept an empty pool at its quota |
 | [REC-23](REC-23.md) | Fixed | A node with under 6% free never repaired a corrupt object |
 | [REC-24](REC-24.md) | Fixed | A repair without room discarded an intact record |
@@ -105,14 +105,14 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-40](REC-40.md) | Fixed | Moving a pool with a quota and many uploads saturated its former members |
 | [REC-41](REC-41.md) | Fixed | A replaced primary kept reporting a full disk |
 | [REC-42](REC-42.md) | Fixed | Streams that were opened before a move wrote past the quota |
-| [REC-43](REC-43.md) | Partly fixed | A pg whose former members were all down took puts without a quota |
+| [REC-43](REC-43.md) | Fixed in 0.5 | A pg whose former members were all down took puts without a quota |
 | [REC-50](REC-50.md) | Fixed | Without read leases, a read-only pg served no reads |
 | [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
 | [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
 | [S3-3](S3-3.md) | Fixed | A full disk or a corrupt object removed the fence |
 | [S3-4](S3-4.md) | Partly fixed | Behind a proxy, an abandoned write replaced a later one |
 | [S3-5](S3-5.md) | Fixed | Closed streaming uploads were dropped |
-| [S3-6](S3-6.md) | Partly fixed | Overwritten objects answered 304 |
+| [S3-6](S3-6.md) | Fixed in 0.5 | Overwritten objects answered 304 |
 | [S3-7](S3-7.md) | Fixed | A library overwrite kept the S3 checksum |
 | [S3-8](S3-8.md) | Fixed | A steady slow download was truncated |
 | [S3-9](S3-9.md) | Fixed | Boto3 misread the response after a refused empty put |
@@ -147,7 +147,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [S3-46](S3-46.md) | Fixed | The current AWS CLI could not copy an object of under 8 MiB |
 | [S3-47](S3-47.md) | Fixed | A write that waited for an S3 upload delayed its client's other writes |
 | [S3-48](S3-48.md) | Fixed | An abandoned put outlasted its acknowledged retry |
-| [S3-49](S3-49.md) | Open | A put gets 503 if the version that it overwrites expires during it |
+| [S3-49](S3-49.md) | Fixed in 0.5 | A put gets 503 if the version that it overwrites expires during it |
 | [S3-50](S3-50.md) | Fixed | A closed upload outlasted a later acknowledged put |
 | [S3-51](S3-51.md) | Fixed | A pause between two system calls let an abandoned put replace its retry |
 | [STORE-1](STORE-1.md) | Fixed | A scrub forgot corrupt objects beyond 65,536 |

@@ -25,8 +25,11 @@ That costs a monitor command at feature level 4, and at most one commit of 1,024
 **Rejected.** Committing only a pool's total attributes the writes and deletes during the election to the absent pgs. Committing a sample once its
 pg stops reporting loses it if the leader fails with the members. Scaling up the other pgs refuses puts below the quota (REC-6).
 
-**Open.** A quota that is set while all members of a pg are down omits that pg until one returns. Only pools with a quota are sampled, so
-no running process knows whether the pg is empty or holds more than the quota. A fix would sample and commit the usage of every pg in every cluster.
-The expected failure is `QuotaSetDuringAnOutage.CountsAPgWhoseMembersAreDown`.
+**Fifth fix.** A quota that was set while all members of a pg were down omitted that pg, because only pools with a quota are sampled. From feature level 5, the leader
+samples a pool before it commits its first quota, and refuses the change if a pg that has been active stays unmeasured for 5 s. Changing or removing a quota needs no sample.
+The samples are committed within the following seconds, so a loss of the leader together with a pg's members in that time still omits the pg.
 
-**Test.** `MovingQuota.*`, `MovingUsage.*`, `QuotaAfterElection.*`.
+**Rejected.** Sampling every pg of every cluster costs the leader 32,768 samples a second for a feature that may be unused. Counting an unmeasured pg as full
+would stop the writes of all other pgs because of an operator's command.
+
+**Test.** `MovingQuota.*`, `MovingUsage.*`, `QuotaAfterElection.*`, `QuotaSetDuringAnOutage.*`.

@@ -8,10 +8,11 @@ If the holder died later, the measurement stopped in the same way.
 **Fix.** The primary also asks the holders that are down, as reads do. If none answers, it reports what it stores as a lower bound, and the leader counts the
 larger of that and the last sample.
 
-**Rejected.** Their sum counts each overwritten object twice, and so refuses puts below the quota.
+**Second fix.** With the larger of the two, the pool could exceed its quota by the pg's earlier size. No rule is exact: the running processes are in
+the same state whether the new writes replace the earlier objects or have other keys. Release 0.4 rejected the sum, because it counts an overwritten object twice.
+It is now used, since a refused put can be repeated and an exceeded quota cannot be undone. The pool is then full early by at most that pg's last size, until a holder answers.
 
-**Open.** While no holder of a pg's earlier writes answers, the pool can exceed its quota by that pg's earlier size. No fix is exact: the running processes are in
-the same state whether the new writes replace the earlier objects or have other keys, and only one of those executions reaches the quota.
-The expected failure is `MovingQuota.AddsNewKeysToThoseOfFormerMembersThatAreDown`.
+The sum applies only once the primary has asked every holder in vain. The first sample of each moving pg is a lower bound too, and adding that
+would count its copied history twice during an ordinary expansion.
 
-**Test.** `QuotaWithoutFormerMembers.*`.
+**Test.** `QuotaWithoutFormerMembers.*`, `MovingQuota.AddsNewKeysToThoseOfFormerMembersThatAreDown`.

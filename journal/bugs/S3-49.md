@@ -7,15 +7,16 @@ which failed 16 of 16 times. A retry succeeds.
 
 The tombstone of an expiry looks like a client's later delete, which the put must not replace.
 
-## Open
+## Fix
 
-No fix was built.
+From feature level 5, that tombstone names the version that expired. Primaries and gateways order writes by the key's last write by a client, so an expiry is as
+invisible to them as a [rewrite](../versions-and-positions.md). An expired version that began after the put still refuses it.
 
-| Option | Why not |
+| Rejected | Why |
 |---|---|
 | The primary orders that tombstone as the version that it deletes | Its table has 64 keys, which one pass of the expiry can replace. The gateway's periodic reads do not use it, so a purge would still refuse the put. |
-| The stored tombstone names the version that expired | Should work. It changes a stored format and the rule that prevents lost writes, for a rare error that a retry repairs. |
+| `original_version` in the tombstone | The absent key would have the version of its object, and a reader of 0.4 would report missing chunks as corruption. |
 
 ## Test
 
-`OverlappingWrites.PutSucceedsAlthoughThePreviousVersionExpiresDuringIt` is the expected failure.
+`OverlappingWrites.PutSucceedsAlthoughThePreviousVersionExpiresDuringIt` and `ExpiryHidesNoLaterWriteFromAClosedUpload`.

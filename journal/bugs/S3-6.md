@@ -19,17 +19,34 @@ an unconditional put, which then went back in time.
 Cost: an unconditional put looks its key up in the primary's index before it is appended. While the primary recovers,
 it also waits for a holder, for one timeout of 0.5 s if that does not answer. The effect on latency was not measured.
 
-## Open
+## Second fix
 
-All cases need clocks that differ by more than the time between the two writes.
+Release 0.4 left three cases in which the primary does not have, or does not use, the previous time: no holder answers, the
+tombstone was purged, or the lead exceeds 24 hours. All need two primaries with different clocks, so the clocks no longer differ.
 
-- No holder of the previous version answers, and a library's put proceeds without it. The primary cannot tell a key
-  that was last written in the past from one that is dated in the future, so the only alternative is to refuse every
-  put during such an outage. S3 writes have a condition, and are refused.
-- The key was deleted, and its tombstone has been purged.
-- The lead exceeds 24 hours. Keeping it would date the key in the future for good, and `aws s3 sync` would skip each
-  later change of the same size.
+Each node reads every monitor's wall clock every 5 s. A reading, with its round trip and 5% of its age, gives an interval. The node dates a
+version by its own clock, moved into the median of those intervals. A correct clock is therefore never changed, and a wrong one is off
+by at most about 0.3 s. No node's clock matters, nor that of a minority of the monitors.
+
+| Rejected | Why |
+|---|---|
+| Answer 304 only to the exact date, as nginx does | S3 answers 304 to any later date, and clients send their own. |
+| The highest time that any node has used | One fast clock would date all objects in the future. |
+| The leader's clock, in heartbeat replies | One wrong clock would date all objects, and each election could go back. |
+| The median of the nodes' clocks, from their heartbeats | A heartbeat that waited in a queue reports a slow clock, so overload would misdate objects among correct clocks. |
+| A highest purged time in the pg record | Covers only one of the three cases. |
+
+Cost: one request from each node to each monitor every 5 s, from feature level 5.
+
+## What no fix can cover
+
+If a majority of the monitors' clocks is set back, a key whose deletion was purged gets an earlier time, and so does any key after a step
+of over 24 hours. The cluster cannot tell that step from the correction of clocks that were ahead, and must follow a correction: otherwise
+every later object would be dated in the future, and `aws s3 sync` would skip each change of the same size.
+
+A node also uses its own clock between its start and the first replies of a majority of the monitors. It sends those requests with its
+first map, before it can peer.
 
 ## Test
 
-`ObjectTimes.*`, in which `IncreaseWhileNoHolderOfThePreviousVersionAnswers` is the expected failure.
+`ObjectTimes.*`.

@@ -13,6 +13,7 @@ from xml.etree import ElementTree
 import pytest
 
 from harness.gateway import Gateway, get_error_code
+from harness.known_bugs import check_promise, mark_known_bug
 from harness.processes import RECKON, TIMEOUT_S, run_command, wait_until
 from test_s3_http import MIB, TARGET, connect_to, format_head, read_response, start_put
 
@@ -108,6 +109,23 @@ def test_upload_dates_from_its_first_byte_in_a_pause(cluster, gateway, format_up
     count_name = 'request_duration_seconds_count{operation="PutObject"}'
     wait_until(lambda: gateway.read_metric(count_name) == 2, "the second upload")
     assert cluster.get_object("object") == b"later"
+
+
+@mark_known_bug("S3-2")
+def test_pause_cancels_no_pipelined_upload_of_an_unchanged_key(cluster, gateway, format_upload):
+    with connect_to(gateway) as connection:
+        connection.sendall(format_upload("first"))
+        assert read_response(connection).status == 200
+        with pause_gateway(gateway):
+            connection.sendall(format_upload("second"))
+            cluster.run_cli("put", "default/object", "-", stdin=b"earlier")
+            time.sleep(1)
+            connection.sendall(format_upload("object", bytes(40 * KIB)))
+            connection.close()
+    count_name = 'request_duration_seconds_count{operation="PutObject"}'
+    wait_until(lambda: gateway.read_metric(count_name) == 3, "the last upload")
+    with check_promise():
+        assert cluster.get_object("object") == bytes(40 * KIB)
 
 
 def test_first_request_does_not_date_from_the_start_of_its_connection(cluster, gateway):

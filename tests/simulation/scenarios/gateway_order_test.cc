@@ -217,6 +217,21 @@ TEST_F(OverlappingWrites, PutOfAnUnchangedKeySurvivesARestartOfAllMembers) {
   EXPECT_EQ(read_object(), "earlier");
 }
 
+TEST_F(OverlappingWrites, PutOfARecentKeySurvivesARestartOfAllMembers) {
+  expect_success(kPut);
+  cluster.run_for(1s);
+  S3Call call = earlier_put;
+  const Duration arrival_time = cluster.get_time();
+  crash_nodes({a, b, c});
+  cluster.run_for(1s);
+  start_nodes({a, b, c});
+  wait_for_activation({a, b, c});
+  call.kernel_delay = cluster.get_time() - arrival_time;
+  const std::string error_code = send_upload(call);
+  EXPECT_EQ(send_upload(earlier_put), "") << "a retry";
+  expect_known_bug("S3-25", [&] { EXPECT_EQ(error_code, ""); });
+}
+
 TEST_F(OverlappingWrites, PutDoesNotReplaceALaterWriteAcrossARestartOfAllMembers) {
   for (const S3Call& later : {kPut, kDelete, S3Call{"PUT", kPath, kAclQuery, kPrivate}}) {
     expect_success({"PUT", kPath, {}, {}, "initial"});
