@@ -10,6 +10,7 @@
 #include "monitor/state/map_publisher.h"
 #include "monitor/state/suspended_access.h"
 #include "monitor/state/witness_set.h"
+#include "protocol/clock_messages.h"
 #include "rpc/forwarding_service.h"
 #include "runtime/undecided_key.h"
 
@@ -47,6 +48,10 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     messenger_.register_handler<GetZoneRequest>(
         {Role::Monitor},
         [this](GetZoneRequest, const auto& responder) { responder.send_reply(options_.zone); });
+    messenger_.register_handler<ReadWallClockRequest>(
+        {Role::Node}, [&scheduler](ReadWallClockRequest, const auto& responder) {
+          responder.send_reply(scheduler.get_wall_time());
+        });
     messenger_.register_handler<GetMonitorStatusRequest>(
         {Role::Admin, Role::Monitor},
         [this](GetMonitorStatusRequest /*request*/, const auto& responder) {

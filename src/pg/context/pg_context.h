@@ -7,6 +7,7 @@
 #include "pg/context/node_services.h"
 #include "pg/context/peering_pacer.h"
 #include "pg/context/recovery_throttle.h"
+#include "pg/context/reference_clock.h"
 #include "pg/context/reserve_budget.h"
 #include "protocol/peer_messages.h"
 #include "rpc/messenger.h"
@@ -29,6 +30,7 @@ struct PgContext {
   uint64_t received_entry_count = 0;
   RecoveryThrottle recovery_throttle{scheduler, options};
   ReserveBudget reserve_budget{scheduler, store};
+  ReferenceClock reference_clock{scheduler, messenger, map};
   PeeringPacer peering_pacer{scheduler, options};
   AppendPacer append_pacer{scheduler, options};
   // Bound the peering attempts for which a request waits, and all other work at the monitors.

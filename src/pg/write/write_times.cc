@@ -9,7 +9,7 @@ namespace {
 // clock may have been ahead. It increases by at most the elapsed time, so that lead does not grow.
 WallTime choose_modified_time(const ActivationContext& context, Sequence initial_end,
                               const Submission& submission) {
-  const WallTime time = context.node.scheduler.get_wall_time();
+  const WallTime time = context.node.reference_clock.get_time();
   if (get_key_space(submission.mutation.object.key) != KeySpace::Object) return time;
   const ObjectInfo previous = submission.get_latest_version(context);
   if (previous.modified_time > time + kMaxWallClockLead) return time;
@@ -23,7 +23,7 @@ WallTime choose_modified_time(const ActivationContext& context, Sequence initial
 
 void set_missing_times(PgContext& node, StoredObject& object) {
   ObjectInfo& info = object.info;
-  if (info.modified_time == WallTime()) info.modified_time = node.scheduler.get_wall_time();
+  if (info.modified_time == WallTime()) info.modified_time = node.reference_clock.get_time();
   const bool needs_order_time = get_key_space(object.key) == KeySpace::Object &&
                                 node.map->get_feature_level() >= kRelease05FeatureLevel;
   if (!can_expire(object)) info.write_time.reset();

@@ -578,6 +578,13 @@ TEST_F(OverlappingWrites, PutBehindARepeatedDeleteDoesNotReplaceALaterDelete) {
                                                     .path = kPath,
                                                     .stream = {{1}},
                                                     .next_input = S3Call::NextInput::Buffered});
+  // Within this second, a relay could deliver the delete.
+  network.set_frame_filter([this](const SentFrame& sent) {
+    const bool is_mutation =
+        sent.frame.type == MutateRequest::kType || sent.frame.type == ForwardRequest::kType;
+    return is_mutation && sent.source == &gateways.front().get_machine() ? FrameAction::Hold
+                                                                         : FrameAction::Deliver;
+  });
   cluster.run_for(1s);
   ASSERT_EQ(run_mutation(a, make_delete("object")), "applied");
   finish_stalled_call(reply);
@@ -995,14 +1002,25 @@ class ObjectTimes : public Scenario {
     return b.get_store()->find_object(pg, make_object_key("key")).modified_time;
   }
 
+  // Returns once the nodes follow them.
+  void step_monitor_clocks(Duration step) {
+    for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+      monitor.get_machine().get_clock().step_wall_time(step);
+    }
+    cluster.run_for(6s);
+  }
+
   // Returns the times of a put through `b`, whose clock is fast, and of the next one through `a`,
   // which lacks the first version.
   std::pair<WallTime, WallTime> overwrite_during_recovery(bool do_holders_answer) {
     a.crash();
     wait_for_activation({b, c, d});
     b.get_machine().get_clock().step_wall_time(2min);
+    // With holders, the previous version keeps the order even if the monitors' clocks go back.
+    if (do_holders_answer) step_monitor_clocks(2min);
     put_value(b, "key", "first");
     const WallTime first_time = get_modified_time();
+    if (do_holders_answer) step_monitor_clocks(-2min);
     holds.hold_messages<CopyRequest>();
     if (!do_holders_answer) holds.hold_messages<LookupRequest>();
     a.start();
@@ -1016,8 +1034,10 @@ class ObjectTimes : public Scenario {
 
 TEST_F(ObjectTimes, IncreaseAfterAPrimaryWithAFastClockStops) {
   a.get_machine().get_clock().step_wall_time(2min);
+  step_monitor_clocks(2min);
   put_value(a, "key", "first");
   const WallTime first_time = get_modified_time();
+  step_monitor_clocks(-2min);
   a.crash();
   wait_for_activation({b, c, d});
   put_value(b, "key", "second");
@@ -1038,7 +1058,41 @@ TEST_F(ObjectTimes, IncreaseOnAPrimaryThatLacksThePreviousVersion) {
 
 TEST_F(ObjectTimes, IncreaseWhileNoHolderOfThePreviousVersionAnswers) {
   const std::pair times = overwrite_during_recovery(/*do_holders_answer=*/false);
-  expect_known_bug("S3-6", [&] { EXPECT_GT(times.second, times.first); });
+  EXPECT_GT(times.second, times.first);
+}
+
+TEST_F(ObjectTimes, IncreaseAfterAClockThatIsDaysAhead) {
+  a.get_machine().get_clock().step_wall_time(100h);
+  put_value(a, "key", "first");
+  const WallTime first_time = get_modified_time();
+  a.crash();
+  wait_for_activation({b, c, d});
+  put_value(b, "key", "second");
+  EXPECT_GT(get_modified_time(), first_time);
+}
+
+TEST_F(ObjectTimes, IncreaseAcrossAPurgedDeletionAndASlowClock) {
+  put_value(a, "key", "first");
+  const WallTime first_time = get_modified_time();
+  ASSERT_EQ(run_mutation(a, make_delete("key")), "applied");
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return get_stored_version(a, "key") == 0 && get_stored_version(b, "key") == 0; }, 1h));
+  a.get_machine().get_clock().step_wall_time(-2h);
+  put_value(a, "key", "second");
+  EXPECT_GT(get_modified_time(), first_time);
+}
+
+TEST_F(ObjectTimes, IgnoreTheClockOfAnyOneMonitor) {
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+    for (const Duration step : {1h, -2h}) {
+      monitor.get_machine().get_clock().step_wall_time(step);
+      cluster.run_for(10s);
+      const WallTime start_time = b.get_machine().get_clock().get_wall_time();
+      put_value(a, "key", "value");
+      EXPECT_LT(std::chrono::abs(get_modified_time() - start_time), 1min);
+    }
+    monitor.get_machine().get_clock().step_wall_time(1h);
+  }
 }
 
 }  // namespace
