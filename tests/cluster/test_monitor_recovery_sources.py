@@ -10,6 +10,8 @@ from harness.faults import replace_directory
 from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
 from test_format_fixtures import UnstartedCluster, check_objects
 from test_monitor_recovery import list_key_names, run_recover
+from test_store_maintenance import corrupt_content
+from write_format_fixture import make_content
 
 
 @pytest.fixture
@@ -158,11 +160,32 @@ def test_stopped_cluster_of_release_0_2_is_recovered_without_its_monitors(start_
     cluster.wipe_directories(cluster.monitors)
     cluster.start_daemons(cluster.nodes)
     recover_from(cluster, backup)
-    cluster.start_daemons(cluster.monitors)
-    cluster.wait_until_joined(cluster.daemons)
+    start_monitors(cluster)
     assert cluster.query_json("map", "show")["settings"]["feature_level"] == 4
     cluster.run_cli("delete", "default/pending")
     check_objects(cluster, expected)
+
+
+def test_copy_that_release_0_2_left_undecided_is_kept_for_extraction(start_cluster):
+    cluster = start_cluster("0.2.0-undecided.tar.xz", cluster_type=UnstartedCluster, node_count=4)
+    expected = json.loads((cluster.directory / "expected.json").read_text())
+    lost_node, corrupt_node, failed_node = (cluster.nodes[id] for id in expected["member_ids"])
+    backup, content = cluster.directory / "backup", make_content("film", 5000)
+    cluster.wipe_directories([*cluster.monitors, lost_node])
+    corrupt_content(cluster, [corrupt_node], content)
+    cluster.nodes.remove(lost_node)
+    cluster.start_daemons(cluster.nodes)
+    refusal = recover_from(cluster, backup, "--lost", lost_node.id,
+                           expected_exit_code=ExitCode.ERROR)
+    assert f"copy the directory of node {failed_node.id} ".encode() in refusal.stderr
+
+    copy = shutil.copytree(cluster.get_data_directory(failed_node), cluster.directory / "copy")
+    recover_from(cluster, backup, "--lost", lost_node.id, "--accept-data-loss")
+    start_monitors(cluster)
+    cluster.run_cli("pool", "create", "extracted")
+    cluster.run_cli("node", "extract", copy, "--pool=default", "--into=extracted",
+                    expected_exit_code=None)
+    assert cluster.run_cli("get", "extracted/film", "-").stdout == content
 
 
 def test_survivors_from_both_sides_of_a_fork_are_refused(cluster):

@@ -8,8 +8,11 @@ expected.json. Its secrets belong to no other cluster.
 
 import argparse
 import hashlib
+import importlib
 import json
+import shutil
 import tarfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -230,6 +233,49 @@ class DegradedFixtureWriter(FixtureWriter):
         self.write_pending_entry()
 
 
+class UndecidedFixtureWriter(FixtureWriter):
+    """A node has failed between acknowledging a write and learning of its commit. This needs the
+    Python package in PYTHONPATH."""
+
+    monitor_count, node_count = 3, 4
+    base_port = BASE_PORTS[-3]
+    start_arguments = ["--racks=4"]
+
+    def write_directories(self):
+        cluster = self.cluster
+        cluster.kill_daemons([self.monitor])
+        shutil.copytree(cluster.get_data_directory(self.monitor), cluster.directory / "backup")
+        cluster.start_daemons([self.monitor])
+        cluster.wait_until_healthy()
+        members = cluster.locate_replicas("film")
+        self.expected = {"member_ids": [node.id for node in members]}
+        _, paused_node, failed_node = members
+        cluster.run_cli("pool", "create", "single", "--replicas=1")
+        sync_key = next(key for key in map(str, range(1000)) if cluster.query_json(
+            "locate", f"single/{key}")["replicas"] == [failed_node.id])
+        content = make_content("film", 5000)
+
+        def has_entry():
+            segments = cluster.get_data_directory(failed_node).glob("segment-*")
+            return any(content in path.read_bytes() for path in segments)
+
+        # A paused member delays the commit until the other has acknowledged the entry and failed.
+        reckon = importlib.import_module("reckon")
+        with reckon.Client(cluster.config_path) as client, ThreadPoolExecutor() as executor:
+            client.put("default", "film", b"earlier", timeout=60)
+            client.put("single", sync_key, b"", timeout=60)
+            cluster.control_daemons("pause", [*cluster.monitors, paused_node])
+            put = executor.submit(client.put, "default", "film", content, timeout=60)
+            wait_until(has_entry, "the entry")
+            client.put("single", sync_key, b"", timeout=60)
+            cluster.kill_daemons([failed_node])
+            cluster.control_daemons("resume", [paused_node])
+            put.result()
+            cluster.control_daemons("resume", cluster.monitors)
+            for index in range(500):
+                client.put("default", str(index), b"later", timeout=60)
+
+
 def select_member(member):
     return None if any(map(Path(member.name).match, EXCLUDED_PATTERNS)) else member
 
@@ -237,9 +283,12 @@ def select_member(member):
 def main():
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("archive_path", help="must not exist")
-    parser.add_argument("--degraded", action="store_true", help=DegradedFixtureWriter.__doc__)
+    for option, writer_type in (("--degraded", DegradedFixtureWriter),
+                                ("--undecided", UndecidedFixtureWriter)):
+        parser.add_argument(option, dest="writer_type", action="store_const", const=writer_type,
+                            help=writer_type.__doc__)
     arguments = parser.parse_args()
-    writer_type = DegradedFixtureWriter if arguments.degraded else FixtureWriter
+    writer_type = arguments.writer_type or FixtureWriter
     with TemporaryDirectory() as directory, LocalCluster(
         Path(directory), writer_type.monitor_count, writer_type.node_count
     ) as cluster:
