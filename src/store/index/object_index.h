@@ -7,9 +7,9 @@
 
 #include "store/index/empty_range_table.h"
 #include "store/index/location_table.h"
+#include "store/index/object_cache.h"
 #include "store/index/sequence_table.h"
 #include "store/log/segment_table.h"
-#include "store/read/object_cache.h"
 
 namespace reckon {
 
@@ -112,7 +112,8 @@ class ObjectIndex {
   void prefetch_row(PgId pg, std::string_view key, Callback<> on_ready);
   void prefetch_rows(PgId pg, std::span<const StoredObject> objects, Callback<> on_ready);
   std::optional<ObjectRow> find_row(PgId pg, std::string_view key);
-  Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count, RowPrefetcher prefetch_row);
+  Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count,
+                                    RowPrefetcher prefetch_row);
   Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range);
   // Passes all visible object rows to `visit_rows`, and reports damage if they do not match the
   // digests of their pgs. One call may run at a time.

@@ -1,4 +1,4 @@
-#include "store/read/object_cache.h"
+#include "store/index/object_cache.h"
 
 #include "unit/store/simulated_store_test.h"
 

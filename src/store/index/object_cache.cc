@@ -1,4 +1,4 @@
-#include "store/read/object_cache.h"
+#include "store/index/object_cache.h"
 
 #include <xxhash.h>
 #ifdef __x86_64__
