@@ -87,3 +87,10 @@ block layer.
 | A real-size operation needs several round trips. | 1.8 to 2.0 sends and 1.06 handshakes. On one machine: 1.38 sends for connected clients, which read a manifest and then chunks, and 1.71 for independent ones, which first ask by datagram. | One request for a whole object |
 | Nodes do three times the probe's work. | 137 us an operation against 45. Event loops wait 1.16 s a second for a core, and run for 0.78 s. The hottest functions encode and decode the list of up to 128 slow nodes in each reply. | Remove that list. |
 | Small writes are amplified. | At 400,000, a machine is primary for 280 mutations a second, logs 8.9 MB and writes 16 MB to its disk. | No zero fill, and less padding |
+
+## Questions for release 0.5
+
+Steal on real hosts depends on a machine's load, and its emulation on one machine does not. Two questions therefore need many machines:
+
+1. At a tenth of the size: does a node that is marked slow look healthy once it is idle, so that the set of slow nodes oscillates?
+2. At full size, beside 0.4 and the probes: what do slow-node avoidance and the I/O threads gain, and where does the time go then?
