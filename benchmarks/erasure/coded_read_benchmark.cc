@@ -34,9 +34,6 @@ constexpr std::array<std::pair<size_t, int>, kNodeCount / 10> kSlowNodes{
 const std::vector<std::pair<std::string, ReadPolicy>> kPolicies{
     {"replicas", {Layout::Replicas}},
     {"shards", {Layout::Shards, true, 30ms}},
-    {"shards-spares", {Layout::Shards, true, 30ms, true}},
-    {"shards-budget-5", {Layout::Shards, true, 5ms, false, true}},
-    {"shards-both", {Layout::Shards, true, 5ms, true, true}},
     {"shards-no-hedge", {Layout::Shards, true, 1s}},
     {"shards-hedge-30", {Layout::Shards, false, 30ms}},
     {"shards-hedge-5", {Layout::Shards, false, 5ms}},

@@ -9,10 +9,6 @@
 namespace reckon::coded_reads {
 namespace {
 
-constexpr double kHedgeCreditPerRead = 0.1;
-constexpr double kMaxHedgeCredit = 5;
-constexpr Duration kUnbudgetedHedgeDelay = 500ms;
-
 struct ReadDiskRequest {
   static constexpr MessageType kType{2};
   using Reply = Bytes;
@@ -85,7 +81,6 @@ class ReadNode {
 
   void start_coded_read(const ReadRecordRequest& request, const Responder<Bytes>& responder,
                         const CodedCopies& coded, const Locator& locator) {
-    hedge_credit_ = std::min(hedge_credit_ + kHedgeCreditPerRead, kMaxHedgeCredit);
     std::vector<DiskRange> ranges = coded.shards;
     SlotSet needed_slots = get_overlapping_slots(locator, request.range);
     if (request.policy.layout == Layout::PackedStripes) {
@@ -126,25 +121,9 @@ class ReadNode {
                       make_call_options(range.size_bytes),
                       [=, this](const Result<Bytes>& data) { receive_shard(read, slot, data); });
     }
-    const ReadPolicy& policy = read->request.policy;
-    start_hedge_timer(read, slots, policy.hedge_delay, policy.has_hedge_budget);
-    if (!policy.hedges_slow_holders) return;
-    for (const size_t slot : slots) {
-      const bool is_fast = cluster_.health.at(read->sources[slot].node) == HolderHealth::Fast;
-      if (!is_fast) read->planner.mark_overdue(slot);
-    }
-    advance_read(read);
-  }
-
-  void start_hedge_timer(const std::weak_ptr<CodedRead>& owner, const std::vector<size_t>& slots,
-                         Duration delay, bool needs_credit) {
-    loop_.start_timer(delay, [=, this] {
+    loop_.start_timer(read->request.policy.hedge_delay, [this, slots, owner = std::weak_ptr(read)] {
       const std::shared_ptr<CodedRead> read = owner.lock();
       if (!read || read->planner.get_status() != ShardReadStatus::InProgress) return;
-      if (needs_credit && hedge_credit_ < 1) {
-        return start_hedge_timer(owner, slots, kUnbudgetedHedgeDelay, false);
-      }
-      if (needs_credit) --hedge_credit_;
       for (const size_t slot : slots) read->planner.mark_overdue(slot);
       advance_read(read);
     });
@@ -188,7 +167,6 @@ class ReadNode {
   Messenger messenger_{loop_, transport_};
   std::unique_ptr<FileSystem> file_system_;
   std::shared_ptr<File> file_;
-  double hedge_credit_ = 0;
 };
 
 }  // namespace

@@ -19,10 +19,6 @@ struct ReadPolicy {
   bool avoids_slow_holders = true;
   // A request to a holder is overdue after this time.
   Duration hedge_delay{};
-  // A request to a holder that is known to be slow is overdue at once.
-  bool hedges_slow_holders = false;
-  // A member hedges at most a tenth of its reads after `hedge_delay`, and the others much later.
-  bool has_hedge_budget = false;
 };
 
 struct ReadRecordRequest {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 
@@ -12,6 +13,7 @@ inline constexpr size_t kMaxSlotCount = 24;
 
 // The position of a shard in its record, from 0. The data shards come first.
 using SlotIndex = uint8_t;
+using SlotSet = std::bitset<kMaxSlotCount>;
 
 // A k+m code: any k of the k+m shards of a record determine its content.
 struct ErasureProfile {

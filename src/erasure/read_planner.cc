@@ -24,6 +24,18 @@ ShardReadPlanner::ShardReadPlanner(ErasureProfile profile, SlotSet needed_slots,
 
 std::vector<size_t> ShardReadPlanner::plan_requests() {
   if (get_status() != ShardReadStatus::InProgress) return {};
+  std::vector<size_t> requests;
+  for (std::vector<size_t> indexes; !(indexes = select_sources()).empty();) {
+    for (const size_t index : indexes) {
+      Source& source = sources_[index];
+      source.state = source.health == HolderHealth::Fast ? State::Pending : State::Overdue;
+      requests.push_back(index);
+    }
+  }
+  return requests;
+}
+
+std::vector<size_t> ShardReadPlanner::select_sources() const {
   std::vector<size_t> decoding_plan = rank_sources();
   std::vector<size_t> direct_plan = decoding_plan;
   std::erase_if(direct_plan, [&](size_t index) { return !needed_slots_[sources_[index].slot]; });
@@ -32,10 +44,9 @@ std::vector<size_t> ShardReadPlanner::plan_requests() {
   const bool is_direct =
       !can_decode || (direct_plan.size() == needed_slots_.count() &&
                       estimate_delay(direct_plan) <= estimate_delay(decoding_plan));
-  std::vector<size_t> requests = std::move(is_direct ? direct_plan : decoding_plan);
-  std::erase_if(requests, [&](size_t index) { return sources_[index].state != State::Unused; });
-  for (const size_t index : requests) sources_[index].state = State::Pending;
-  return requests;
+  std::vector<size_t> plan = std::move(is_direct ? direct_plan : decoding_plan);
+  std::erase_if(plan, [&](size_t index) { return sources_[index].state != State::Unused; });
+  return plan;
 }
 
 void ShardReadPlanner::record_outcome(size_t source_index, ShardReadOutcome outcome) {

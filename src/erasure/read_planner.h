@@ -41,9 +41,10 @@ enum class ShardReadStatus : uint8_t {
 };
 
 // Decides which holders one read of a coded record asks, and when it ends. It reads only the needed
-// shards unless k others have better holders, and asks no source twice. It does no I/O: after its
-// construction and after each event, the caller sends the requests of plan_requests(). The choice
-// is measured in journal/coded-reads.md.
+// shards unless k others have better holders, and asks no source twice. A request to a holder that
+// is not fast is overdue at once, so a read that needs such a holder asks all of them. It does no
+// I/O: after its construction and after each event, the caller sends the requests of
+// plan_requests(). journal/coded-reads.md compares the alternatives.
 class ShardReadPlanner {
  public:
   // Among equally healthy `sources` of one slot, the earlier is asked first.
@@ -74,6 +75,8 @@ class ShardReadPlanner {
     int get_delay_rank() const;
   };
 
+  // Returns the unused sources of the plan with the least delay.
+  std::vector<size_t> select_sources() const;
   // Returns the slots that have a source whose state is `worst_state` or better.
   SlotSet get_slots_through(State worst_state) const;
   bool is_sufficient(SlotSet slots) const;

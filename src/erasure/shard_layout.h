@@ -4,13 +4,10 @@
 // that is no longer than a shard therefore overlaps at most two.
 
 #include <algorithm>
-#include <bitset>
 
 #include "protocol/shard.h"
 
 namespace reckon {
-
-using SlotSet = std::bitset<kMaxSlotCount>;
 
 // Returns the size of every shard of the record, parity included.
 inline size_t get_shard_size(const Locator& locator) {

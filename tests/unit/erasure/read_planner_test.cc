@@ -33,18 +33,18 @@ TEST(ShardReadPlanner, ReadsOnlyTheNeededShardsFromFastHolders) {
 TEST(ShardReadPlanner, ReplacesSlowAndDownHoldersBeforeReading) {
   EXPECT_THAT(make_planner(kAllDataSlots, "sfdfff").plan_requests(),
               UnorderedElementsAre(1, 3, 4, 5));
-  EXPECT_THAT(make_planner(kAllDataSlots, "sddfff").plan_requests(),
-              UnorderedElementsAre(0, 3, 4, 5));
   EXPECT_THAT(make_planner(0b0001, "sfffff").plan_requests(), UnorderedElementsAre(1, 2, 3, 4));
 }
 
-TEST(ShardReadPlanner, ReadsFromASlowHolderIfDecodingWouldAlsoNeedOne) {
-  EXPECT_THAT(make_planner(0b0001, "sssfff").plan_requests(), UnorderedElementsAre(0));
+TEST(ShardReadPlanner, AsksEveryHolderAtOnceIfTheFastOnesAreTooFew) {
+  for (const char* holders : {"sssfff", "sddfff", "dddfff"}) {
+    EXPECT_THAT(make_planner(kAllDataSlots, holders).plan_requests(),
+                UnorderedElementsAre(0, 1, 2, 3, 4, 5));
+  }
 }
 
-TEST(ShardReadPlanner, AsksDownHoldersIfTheOthersAreTooFew) {
-  EXPECT_THAT(make_planner(kAllDataSlots, "dddfff").plan_requests(),
-              UnorderedElementsAre(0, 3, 4, 5));
+TEST(ShardReadPlanner, ReadsARangeFromASlowHolderIfDecodingIsImpossible) {
+  EXPECT_THAT(make_planner(0b0001, "sff").plan_requests(), UnorderedElementsAre(0));
 }
 
 TEST(ShardReadPlanner, HedgesEachOverdueRequestOnceAndAcceptsItsLateReply) {
