@@ -41,4 +41,8 @@ bool is_store_up(const ClusterMap& map, NodeId node_id, StoreId store_id) {
   return map.get_liveness(node_id).is_up && !is_store_lost(map, node_id, store_id);
 }
 
+bool is_store_down(const ClusterMap& map, NodeId node_id, StoreId store_id) {
+  return !map.get_liveness(node_id).is_up && !is_store_lost(map, node_id, store_id);
+}
+
 }  // namespace reckon

@@ -106,6 +106,8 @@ std::vector<Member> get_members(const ClusterMap& map, std::span<const NodeId> r
 // A store is lost if its node was removed, has registered another store, or was declared lost.
 bool is_store_lost(const ClusterMap& map, NodeId node_id, StoreId store_id);
 bool is_store_up(const ClusterMap& map, NodeId node_id, StoreId store_id);
+// Neither up nor lost, so it may return.
+bool is_store_down(const ClusterMap& map, NodeId node_id, StoreId store_id);
 
 }  // namespace reckon
 

@@ -2,6 +2,7 @@
 
 #include "map/placement.h"
 #include "protocol/holder_release.h"
+#include "protocol/redundancy.h"
 #include "protocol/seal_quorum.h"
 
 namespace reckon {
@@ -9,41 +10,14 @@ namespace {
 
 constexpr size_t kMaxExampleCount = 5;
 
-bool holds_sequence(const PgRecord& record, const Holder& holder, Sequence sequence) {
-  if (sequence > record.writable.start_after) {
-    return record.writable.find_member(holder.store_id) != nullptr;
-  }
-  return holder.ranges.contains(SequenceRange{sequence - 1, sequence});
-}
-
-void add_needed_node(PgAvailability& availability, const ClusterMap& map, NodeId node_id,
-                     StoreId store_id) {
-  if (!map.get_liveness(node_id).is_up && !is_store_lost(map, node_id, store_id)) {
-    availability.needed_nodes.insert(node_id);
-  }
-}
-
-void assess_sequence(PgAvailability& availability, const ClusterMap& map, const PgRecord& record,
-                     Sequence sequence) {
-  const uint32_t copy_count = std::ranges::count_if(record.holders, [&](const Holder& holder) {
-    return holds_sequence(record, holder, sequence) &&
-           is_store_up(map, holder.node_id, holder.store_id);
-  });
-  availability.copy_count = std::min(copy_count, availability.copy_count.value_or(copy_count));
-  if (copy_count > 0) return;
-  availability.is_blocked = true;
-  for (const Holder& holder : record.holders) {
-    if (!holds_sequence(record, holder, sequence)) continue;
-    add_needed_node(availability, map, holder.node_id, holder.store_id);
-  }
-}
-
 void assess_seal_quorum(PgAvailability& availability, const ClusterMap& map,
                         const Activation& activation) {
   if (has_up_seal_quorum(map, activation)) return;
   availability.is_blocked = true;
   for (const Member& member : activation.members) {
-    add_needed_node(availability, map, member.node_id, member.store_id);
+    if (is_store_down(map, member.node_id, member.store_id)) {
+      availability.needed_nodes.insert(member.node_id);
+    }
   }
 }
 
@@ -75,15 +49,10 @@ PgAvailability assess_availability(const ClusterMap& map, const PgRecord& record
   const Activation& activation = record.writable;
   if (activation.members.empty()) return availability;
   assess_seal_quorum(availability, map, activation);
-  // The copy count can only fall at the start of the history or after the end of a range.
-  assess_sequence(availability, map, record, 1);
-  assess_sequence(availability, map, record, activation.start_after + 1);
-  for (const Holder& holder : record.holders) {
-    for (const SequenceRange range : holder.ranges.ranges) {
-      if (range.through >= activation.start_after) break;
-      assess_sequence(availability, map, record, range.through + 1);
-    }
-  }
+  const Redundancy redundancy = assess_redundancy(map, record);
+  availability.copy_count = redundancy.copy_count;
+  availability.is_blocked |= redundancy.get_tolerated_failure_count() < 0;
+  availability.needed_nodes.insert(redundancy.needed_nodes.begin(), redundancy.needed_nodes.end());
   return availability;
 }
 
@@ -158,15 +127,7 @@ size_t count_writable_pools_among(const ClusterMap& map,
 }
 
 bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const Holder& holder) {
-  // A member holds all entries of the writable activation, however few of them it has reported.
-  const auto get_ranges = [&](const Holder& owner) {
-    RangeSet ranges = owner.ranges;
-    if (record.writable.find_member(owner.store_id) != nullptr) {
-      ranges.add({record.writable.start_after, std::numeric_limits<Sequence>::max()});
-    }
-    return ranges;
-  };
-  RangeSet unreachable = get_ranges(holder);
+  RangeSet unreachable = get_held_ranges(record, holder);
   // The record may omit some of its ranges.
   if (holder.ranges.ranges.size() == kMaxHolderRangeCount) {
     unreachable.add({0, holder.ranges.ranges[1].after});
@@ -177,10 +138,7 @@ bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const
                                                                  : holder.last_activation_end});
   for (const Holder& other : record.holders) unclaimed.remove(other.ranges);
   unreachable.add(unclaimed);
-  for (const Holder& other : record.holders) {
-    if (is_store_up(map, other.node_id, other.store_id)) unreachable.remove(get_ranges(other));
-  }
-  return !unreachable.is_empty();
+  return !unreachable.is_empty() && assess_redundancy(map, record, unreachable).copy_count == 0;
 }
 
 bool is_holder_among(const ClusterMap& map, const Holder& holder,

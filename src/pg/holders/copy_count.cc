@@ -4,34 +4,10 @@
 #include "protocol/holder_release.h"
 
 namespace reckon {
-namespace {
-
-size_t count_fewest_holders(const PgRecord& record, const RangeSet& ranges,
-                            const auto& is_counted) {
-  std::vector<RangeSet> copies;
-  for (const Holder& holder : record.holders) {
-    if (is_counted(holder)) copies.push_back(holder.ranges);
-  }
-  return count_fewest_copies(ranges, copies);
-}
-
-}  // namespace
-
-size_t count_fewest_copies(const RangeSet& ranges, const std::vector<RangeSet>& copies) {
-  // Element n is the part of `ranges` that has at least n copies.
-  std::vector<RangeSet> coverage{ranges};
-  for (const RangeSet& copy : copies) {
-    coverage.emplace_back();
-    for (size_t count = coverage.size() - 1; count > 0; --count) {
-      coverage[count].add(coverage[count - 1].get_intersection(copy));
-    }
-  }
-  return std::ranges::count(coverage, ranges) - 1;
-}
 
 size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, StoreId self,
                                 const RangeSet& ranges) {
-  return count_fewest_holders(record, ranges, [&](const Holder& holder) {
+  return count_copies(record, ranges, [&](const Holder& holder) {
     return holder.store_id != self && is_store_up(map, holder.node_id, holder.store_id);
   });
 }
@@ -54,7 +30,7 @@ bool should_copy_history(const ClusterMap& map, PgId pg, const PgRecord& record,
   const size_t substitute_count = std::ranges::count_if(members, [&](const Member& other) {
     return std::ranges::count(target_set, other.node_id) == 0;
   });
-  const size_t other_copy_count = count_fewest_holders(record, missing, [&](const Holder& holder) {
+  const size_t other_copy_count = count_copies(record, missing, [&](const Holder& holder) {
     return record.writable.find_member(holder.store_id) == nullptr && is_store_in(map, holder);
   });
   return other_copy_count < substitute_count ||

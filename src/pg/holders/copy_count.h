@@ -1,13 +1,10 @@
 #pragma once
 
-// Counts the copies of a pg's history from the holders in its record.
+// Decides from a pg's redundancy whether a member has, or must copy, its history.
 
-#include "protocol/pg_record.h"
+#include "protocol/redundancy.h"
 
 namespace reckon {
-
-// Returns the fewest elements of `copies` that contain any one part of `ranges`.
-size_t count_fewest_copies(const RangeSet& ranges, const std::vector<RangeSet>& copies);
 
 // Returns the fewest holders, other than `self`, that are up and have any one part of `ranges`.
 size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, StoreId self,

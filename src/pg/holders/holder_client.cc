@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "pg/context/transfer_options.h"
+#include "protocol/redundancy.h"
 
 namespace reckon {
 namespace {
@@ -9,8 +10,7 @@ namespace {
 // Corrupt is final for a client, so it requires that no holder can return with an intact copy.
 tl::unexpected<Error> make_corruption_error(const ClusterMap& map, const PgView& view) {
   for (const Holder& holder : view.record.holders) {
-    if (!is_store_up(map, holder.node_id, holder.store_id) &&
-        !is_store_lost(map, holder.node_id, holder.store_id)) {
+    if (is_store_down(map, holder.node_id, holder.store_id)) {
       return make_error(ErrorCode::Unavailable,
                         "the object is corrupt on every node of pg {} that is up; start node {}, "
                         "which may have an intact copy",
@@ -21,33 +21,10 @@ tl::unexpected<Error> make_corruption_error(const ClusterMap& map, const PgView&
                     "the object is corrupt, and no node of pg {} has an intact copy", view.pg);
 }
 
-// Returns the part of `needed` that the record does not credit to `holder`.
-RangeSet list_missing_sequences(const PgView& view, const Holder& holder, RangeSet needed) {
-  const Activation& writable = view.record.writable;
-  needed.remove(holder.ranges);
-  if (writable.find_member(holder.store_id) != nullptr) {
-    needed.remove(SequenceRange{writable.start_after, view.committed});
-  }
-  return needed;
-}
-
 std::vector<NodeId> list_needed_down_holders(const PgContext& context, const PgView& view,
-                                             RangeSet needed) {
-  std::vector<const Holder*> down_holders;
-  for (const Holder& holder : view.record.holders) {
-    if (is_store_up(*context.map, holder.node_id, holder.store_id)) {
-      needed = list_missing_sequences(view, holder, std::move(needed));
-    } else if (holder.store_id != context.self.store_id &&
-               !is_store_lost(*context.map, holder.node_id, holder.store_id)) {
-      down_holders.push_back(&holder);
-    }
-  }
-  std::vector<NodeId> node_ids;
-  for (const Holder* const holder : down_holders) {
-    if (list_missing_sequences(view, *holder, needed) != needed) {
-      node_ids.push_back(holder->node_id);
-    }
-  }
+                                             const RangeSet& needed) {
+  std::vector<NodeId> node_ids = assess_redundancy(*context.map, view.record, needed).needed_nodes;
+  std::erase(node_ids, context.self.node_id);
   return node_ids;
 }
 
@@ -70,7 +47,8 @@ std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const R
         !is_store_up(*context.map, holder.node_id, holder.store_id)) {
       continue;
     }
-    const RangeSet missing = list_missing_sequences(view, holder, needed);
+    RangeSet missing = needed;
+    missing.remove(get_held_ranges(view.record, holder));
     ranking[{context.map->get_liveness(holder.node_id).is_slow, missing.count_sequences(),
              context.scheduler.generate_random()}] = holder.node_id;
   }
@@ -89,7 +67,7 @@ std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view,
 
 Task<std::optional<NodeId>> find_running_down_holder(PgContext& context, PgView view,
                                                      RangeSet needed) {
-  const std::vector<NodeId> node_ids = list_needed_down_holders(context, view, std::move(needed));
+  const std::vector<NodeId> node_ids = list_needed_down_holders(context, view, needed);
   if (node_ids.empty()) co_return std::nullopt;
   std::optional<NodeId> running_id;
   size_t pending_count = node_ids.size();
