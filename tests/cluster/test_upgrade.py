@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 from itertools import islice
 from pathlib import Path
 
@@ -10,7 +11,7 @@ import pytest
 from harness.gateway import Gateway
 from harness.load import Load
 from harness.local_cluster import LocalCluster
-from harness.processes import RECKON, ExitCode, run_command, wait_until
+from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
 from test_format_fixtures import RestoredCluster, check_objects
 
 ROOT = Path(__file__).parents[2]
@@ -27,6 +28,18 @@ with reckon.Client(sys.argv[1]) as client:
         assert client.get("default", "python", timeout=30) == content
         assert list(client.list("default", prefix="python")) == ["python"]
         client.delete("default", "python", if_version=version, timeout=30)
+"""
+# Counts up in one object. Prints the last acknowledged count, and the error that ends the loop.
+COUNTING_CLIENT_PROGRAM = """
+import itertools, json, sys, reckon
+with reckon.Client(sys.argv[1]) as client:
+    for count in itertools.count():
+        try:
+            client.put("default", "count", b"%d" % count, timeout=30)
+        except reckon.Error as error:
+            is_unknown = isinstance(error, reckon.OutcomeUnknownError)
+            print(json.dumps([count - 1, is_unknown, str(error)]))
+            break
 """
 
 
@@ -239,3 +252,45 @@ def test_unfinalized_cluster_is_refused_while_it_runs_and_opened_once_it_stops(s
     assert cluster.query_json("map", "show")["settings"]["feature_level"] == 4
     cluster.run_cli("delete", "default/pending")
     check_objects(cluster, expected)
+
+
+def test_zone_pool_excludes_previous_clients_only_on_command(start_cluster):
+    cluster = start_released_cluster(start_cluster, PREVIOUS_RECKON)
+    old_client = cluster.enter_context(start_process(
+        "env", f"PYTHONPATH={PREVIOUS_DIRECTORY / 'python'}", "/usr/bin/python3", "-B", "-c",
+        COUNTING_CLIENT_PROGRAM, cluster.config_path, stdout=subprocess.PIPE))
+
+    def get_refusal():
+        return cluster.run_cli("pool", "create", "zones", "--failure-domain=zone",
+                               expected_exit_code=ExitCode.USAGE).stderr.decode()
+
+    def run_old_command(*arguments, **options):
+        return run_command(PREVIOUS_RECKON, *arguments, "--config", cluster.config_path, **options)
+
+    assert "reckon cluster finalize" in get_refusal()
+    # The daemons get their labels with the new release, and need no second restart.
+    layout_path = cluster.directory / "cluster.toml"
+    old_layout = layout_path.read_text()
+    zones = [f"zone{node.id % 3}" for node in cluster.nodes]
+    layout_path.write_text(f"{old_layout}node_zones = {json.dumps(zones)}\nzone_count = 3\n")
+    for daemon in cluster.nodes[:3] + cluster.monitors + cluster.nodes[3:]:
+        restart_daemon(cluster, daemon, RECKON)
+        cluster.wait_until_healthy()
+    layout_path.write_text(old_layout)
+    assert cluster.query_json("status")["zones"] == []
+
+    cluster.run_cli("cluster", "finalize")
+    assert [node["zone"] for node in cluster.query_json("node", "list")] == zones
+    assert "run `reckon cluster require-client-level 5`" in get_refusal()
+    assert cluster.query_json("pool", "create", "racks")["failure_domain"] == "rack"
+    run_old_command("put", "racks/key", "-", "--timeout=60s")
+    assert old_client.poll() is None
+
+    cluster.run_cli("cluster", "require-client-level", 5)
+    assert cluster.query_json("pool", "create", "zones")["failure_domain"] == "zone"
+    last_count, is_unknown, message = json.loads(old_client.communicate(timeout=60)[0])
+    assert "upgrade this program" in message
+    assert last_count <= int(cluster.get_object("count")) <= last_count + is_unknown
+    for arguments in (["get", "default/count", "-"], ["put", "zones/key", "-"], ["status"]):
+        result = run_old_command(*arguments, expected_exit_code=ExitCode.ERROR)
+        assert b"upgrade this program" in result.stderr and result.stdout == b""

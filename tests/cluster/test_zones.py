@@ -123,6 +123,8 @@ def test_pools_span_zones_by_default(zoned_cluster):
     assert "already exists" in get_error(cluster, "pool", "create", "zones",
                                          "--failure-domain=rack", exit_code=ExitCode.ERROR)
 
+    assert 'pool "wide" and 2 more have too few pgs' in cluster.wait_until_healthy()["warnings"][0]
+
     cluster.run_cli("pool", "set", "zones", "--failure-domain=zone")
     assert "cannot change" in get_error(cluster, "pool", "set", "racks", "--failure-domain=zone",
                                         "--protected=on")

@@ -151,6 +151,7 @@ std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const
         fmt::format("{} stayed down and {} marked out; restart each, or run `reckon node lost`",
                     format_node_ids(dead_nodes), dead_nodes.size() == 1 ? "was" : "were"));
   }
+  if (auto warning = describe_undersized_pools(map)) warnings.push_back(std::move(*warning));
   for (const PoolInfo& pool : map.get_pools()) {
     if (!pool.has_reached_quota) continue;
     warnings.push_back(fmt::format("pool {:?} has reached its quota and refuses puts", pool.name));

@@ -1,6 +1,7 @@
 #include "simulation/checks/checked_cluster.h"
 
 #include "common/event_counter.h"
+#include "map/placement_warnings.h"
 #include "simulation/checks/state_dump.h"
 
 namespace reckon::simulation {
@@ -42,8 +43,10 @@ std::set<std::string> list_expected_warnings(SimulatedCluster& cluster) {
 }
 
 Result<void> check_reported_health(SimulatedCluster& cluster) {
-  const Result<ClusterStatus> status = cluster.wait_for(cluster.call_admin(GetStatusRequest{}));
+  Result<ClusterStatus> status = cluster.wait_for(cluster.call_admin(GetStatusRequest{}));
   RECKON_RETURN_IF_ERROR(status);
+  // Simulated pools have few pgs on purpose.
+  std::erase(status->warnings, describe_undersized_pools(*cluster.get_latest_map()));
   const std::set<std::string> expected_warnings = list_expected_warnings(cluster);
   const Health expected_health = expected_warnings.empty() ? Health::Ok : Health::Degraded;
   if (status->health == expected_health &&
