@@ -43,6 +43,8 @@ reckon_add_model_test(witness_quorum absent_rack_and_two_rack_activations holds 
                       WITH_TWO_RACK_ACTIVATIONS)
 reckon_add_rule_tests(witness_quorum "" MEMBER_WITNESSES RETURN_CONFIRMATION UNAPPLIED_MAPS
                       ACTIVATION_CONFIRMATION)
+reckon_add_model_test(witness_quorum shared_hosts holds WITH_SHARED_HOSTS)
+reckon_add_rule_tests(witness_quorum WITH_SHARED_HOSTS WITNESS_HOSTS MOVE_CONFIRMATION)
 
 set(two_replicas NODES=3 FAULTY_NODES=3 REPLICAS=2 MAP_CHANGES=2 ATTEMPTS=2 WRITES=1 RESTARTS=1
                  DISK_FAULTS=1 BACKUPS=0)

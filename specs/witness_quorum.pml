@@ -17,6 +17,14 @@
 #define IS_IN_RACK(nodes, rack) (((nodes) & ~(3 << 2 * (rack))) == 0)
 #define SHARE_A_RACK(nodes) (IS_IN_RACK(nodes, 0) || IS_IN_RACK(nodes, 1) || IS_IN_RACK(nodes, 2))
 
+/* With WITH_SHARED_HOSTS, nodes 2 and 3 share a host, and so do 0 and 1 unless node 1 has moved. */
+#ifdef WITH_SHARED_HOSTS
+#define HOST_COUNT(nodes) (SIZE(nodes) - (((nodes) & 3) == 3 && !has_moved) - (((nodes) & 12) == 12))
+#else
+#define HOST_COUNT(nodes) SIZE(nodes)
+#endif
+
+bool has_moved;
 byte up_nodes = ALL_NODES;
 /* Marked up by a commit that is not yet confirmed. */
 byte returned_nodes;
@@ -32,7 +40,9 @@ byte absent_nodes = ALL_NODES;
 #define ARE_ABSENT(nodes) (((nodes) & ~absent_nodes) == 0)
 
 /* Placement uses distinct racks while enough are up, and distinct hosts otherwise. */
-#ifdef WITH_TWO_RACK_ACTIVATIONS
+#if defined(WITH_SHARED_HOSTS)
+#define IS_PLACED(nodes) (HOST_COUNT(nodes) == REPLICAS)
+#elif defined(WITH_TWO_RACK_ACTIVATIONS)
 #define IS_PLACED(nodes) !SHARE_A_RACK(nodes)
 #else
 #define IS_PLACED(nodes) (!SHARE_A_RACK(nodes) || SHARE_A_RACK(up_nodes))
@@ -49,7 +59,7 @@ byte absent_nodes = ALL_NODES;
 #elif defined(WITHOUT_ACTIVATION_CONFIRMATION)
 #define MAY_BE_ABSENT(nodes) (SIZE(nodes) < (has_small_pool -> 1 : REPLICAS))
 #else
-#define MAY_BE_ABSENT(nodes) (SIZE(nodes) < REPLICAS)
+#define MAY_BE_ABSENT(nodes) (HOST_COUNT(nodes) < REPLICAS)
 #endif
 
 #ifdef WITHOUT_UNAPPLIED_MAPS
@@ -58,9 +68,15 @@ byte absent_nodes = ALL_NODES;
 #define CONSULTED_NODES up_nodes
 #endif
 
-/* Half of all nodes confirm a commit, and so do R whose own return is confirmed. */
+#ifdef WITHOUT_WITNESS_HOSTS
+#define REPORTER_COUNT(nodes) SIZE(nodes)
+#else
+#define REPORTER_COUNT(nodes) HOST_COUNT(nodes)
+#endif
+
+/* Half of all nodes confirm a commit, and so do nodes on R hosts whose own return is confirmed. */
 #define CAN_CONFIRM(nodes) \
-  (2 * SIZE(nodes) == NODES || SIZE(nodes) == REPLICAS && CAN_ACTIVATE(nodes))
+  (2 * SIZE(nodes) == NODES || REPORTER_COUNT(nodes) == REPLICAS && CAN_ACTIVATE(nodes))
 
 /* The steps that concern one set of nodes, in the runs whose cold start succeeds. */
 proctype run_subset(byte nodes) {
@@ -72,6 +88,16 @@ end:
       returned_nodes = (returned_nodes | nodes) & up_nodes;
       unapplied_nodes = (has_forked -> 0 : nodes & up_nodes)
     }
+#ifdef WITH_SHARED_HOSTS
+  /* Node 1 registers with another host label, which counts as a return. */
+  :: d_step {
+      nodes == BIT(1) ->
+      has_moved = !has_moved;
+#ifndef WITHOUT_MOVE_CONFIRMATION
+      returned_nodes = (returned_nodes | nodes) & up_nodes
+#endif
+    }
+#endif
   :: d_step { ARE_ABSENT(nodes) && CAN_CONFIRM(nodes) -> returned_nodes = 0 }
 #ifndef WITH_ABSENT_RACK
   :: d_step { nodes == 0 -> has_small_pool = !has_small_pool }

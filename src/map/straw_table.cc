@@ -23,13 +23,16 @@ struct BlockMask {
   uint64_t lanes;
 };
 
+uint64_t compute_rack_key(const NodeInfo& node) {
+  return XXH3_64bits(node.rack.data(), node.rack.size());
+}
+
 StrawNode make_straw_node(const NodeInfo& node, uint32_t zone_index) {
-  const uint64_t rack_key = XXH3_64bits(node.rack.data(), node.rack.size());
   return {.id = node.id,
           .zone_index = zone_index,
           .weight = std::max<uint64_t>(uint64_t{node.weight} * node.correction / kUnitWeight, 1),
-          .rack_key = rack_key,
-          .host_key = XXH3_64bits_withSeed(node.host.data(), node.host.size(), rack_key)};
+          .rack_key = compute_rack_key(node),
+          .host_key = compute_host_key(node)};
 }
 
 // Sorts by score; `candidates` arrive in the order of their ids, which breaks ties. For few
@@ -55,6 +58,10 @@ void sort_candidates(Ranking& candidates) {
 }
 
 }  // namespace
+
+uint64_t compute_host_key(const NodeInfo& node) {
+  return XXH3_64bits_withSeed(node.host.data(), node.host.size(), compute_rack_key(node));
+}
 
 StrawTable::StrawTable(std::span<const NodeInfo> nodes) {
   uint64_t total_weight = 0;

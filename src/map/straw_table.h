@@ -21,6 +21,9 @@ struct StrawNode {
   uint64_t host_key = 0;
 };
 
+// Returns the StrawNode::host_key of `node`.
+uint64_t compute_host_key(const NodeInfo& node);
+
 struct RankedNode {
   uint64_t score;
   const StrawNode* node;

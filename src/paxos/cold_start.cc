@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "common/event_counter.h"
 #include "protocol/rebuild.h"
 
@@ -154,15 +156,16 @@ Result<void> WitnessRegistry::check_enough_reports(std::optional<uint64_t> min_g
 Result<void> WitnessRegistry::check_witness_set(const WitnessSet& witnesses,
                                                 std::optional<uint64_t> min_generation) const {
   std::vector<NodeId> absent_ids;
-  size_t absent_up_count = 0;
+  std::set<uint64_t> absent_up_hosts;
   for (const Witness& witness : witnesses.nodes) {
     const auto received = reports_.find(witness.node_id);
     if (received == reports_.end() || received->second.report.store_id != witness.store_id ||
         (min_generation && received->second.report.state.min_generation != min_generation)) {
       absent_ids.push_back(witness.node_id);
-      absent_up_count += witness.is_up;
+      if (witness.is_up) absent_up_hosts.insert(witness.host_key);
     }
   }
+  const size_t absent_up_count = absent_up_hosts.size();
   // With a majority, any two cold starts share a witness, which orders their generations.
   const bool has_majority = 2 * absent_ids.size() < witnesses.nodes.size();
   if (has_majority && absent_up_count <= witnesses.max_absent_count) return {};

@@ -13,13 +13,15 @@ struct Witness {
   NodeId node_id;
   StoreId store_id;
   bool is_up = false;
+  // Absent nodes with the same value count as one toward `max_absent_count`.
+  uint64_t host_key = node_id.value;
 };
 
 // The storage nodes that a cold start consults.
 struct WitnessSet {
   // Every node that is up or in, and not lost.
   std::vector<Witness> nodes;
-  // How many nodes that are up may fail to report.
+  // On how many hosts the nodes that are up may fail to report.
   uint32_t max_absent_count = 0;
 };
 

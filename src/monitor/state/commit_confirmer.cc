@@ -1,5 +1,6 @@
 #include "monitor/state/commit_confirmer.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "monitor/node_caller.h"
@@ -7,6 +8,22 @@
 #include "runtime/backoff.h"
 
 namespace reckon {
+namespace {
+
+// Returns the first of `node_ids` that is up on each host.
+std::vector<NodeId> select_one_per_host(const ClusterMap& map, const std::set<NodeId>& node_ids) {
+  std::vector<NodeId> selected_ids;
+  absl::flat_hash_set<uint64_t> hosts;
+  for (const NodeId id : node_ids) {
+    if (map.get_liveness(id).is_up &&
+        hosts.insert(get_witness_host(map, *map.find_node(id))).second) {
+      selected_ids.push_back(id);
+    }
+  }
+  return selected_ids;
+}
+
+}  // namespace
 
 CommitConfirmer::CommitConfirmer(const MonitorContext& context, EditQueue& edits)
     : context_(context), edits_(edits) {
@@ -36,10 +53,8 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
       }
       // R reporters cost far fewer writes than half of the nodes, so they are tried first.
       const size_t reporter_count = count_sufficient_reporters();
-      if (rule.required_reporters.size() >= reporter_count &&
-          elapsed < options.confirmation_timeout / 3) {
-        std::set<NodeId> reporters = rule.required_reporters;
-        std::erase_if(reporters, [&](NodeId id) { return !map.get_liveness(id).is_up; });
+      const std::vector<NodeId> reporters = select_one_per_host(map, rule.required_reporters);
+      if (reporters.size() >= reporter_count && elapsed < options.confirmation_timeout / 3) {
         poll_witnesses(reporters, index, reporter_count);
       } else {
         // A node that is held down still runs, and may be needed as a witness (P9).

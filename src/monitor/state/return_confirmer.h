@@ -4,10 +4,10 @@
 
 namespace reckon {
 
-// A cold start tolerates the absence of R - 1 nodes that are up in the map that it recovers, and of
+// A cold start tolerates the absence of R - 1 hosts that are up in the map that it recovers, and of
 // any that are down. The members of an activation therefore suffice as its witnesses only if no
-// such map shows one as down. This class confirms each commit that marks a node up, on the leader.
-// See journal/absent-rack.md.
+// such map shows one as down or on another host. This class confirms each commit that marks a node
+// up, on the leader. See journal/absent-rack.md.
 class ReturnConfirmer {
  public:
   ReturnConfirmer(const MonitorContext& context, EditQueue& edits, CommitConfirmer& confirmer);

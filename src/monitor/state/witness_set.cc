@@ -32,6 +32,10 @@ bool covers_half_of_each_map(const ClusterMap& map, const std::set<NodeId>& chan
 
 }  // namespace
 
+uint64_t get_witness_host(const ClusterMap& map, const NodeInfo& node) {
+  return map.get_feature_level() < kRelease05FeatureLevel ? node.id.value : compute_host_key(node);
+}
+
 uint32_t count_required_reporters(const ClusterMap& map) {
   if (map.get_pools().empty()) return kMaxReplicaCount;
   const auto [fewest, most] =
@@ -47,7 +51,8 @@ paxos::WitnessSet select_witnesses(const ClusterMap& map) {
   for (const NodeInfo& node : map.get_nodes()) {
     const NodeLiveness liveness = map.get_liveness(node.id);
     if (!is_witness(liveness)) continue;
-    witnesses.nodes.push_back({node.id, node.store_id, liveness.is_up});
+    witnesses.nodes.push_back(
+        {node.id, node.store_id, liveness.is_up, get_witness_host(map, node)});
   }
   return witnesses;
 }
@@ -96,12 +101,15 @@ bool is_commit_witnessed(const ClusterMap& map, const RecoverableMaps& recoverab
   const auto& [min_witness_count, changed_witnesses, required_reporters, former_reporter_count] =
       recoverable;
   size_t witness_count = 0;
-  size_t reporter_count = 0;
+  std::set<uint64_t> reporter_hosts;
   for (const NodeId id : witnesses) {
     if (map.find_node(id) == nullptr || map.get_liveness(id).is_lost) continue;
     ++witness_count;
-    reporter_count += required_reporters.count(id);
+    if (required_reporters.contains(id)) {
+      reporter_hosts.insert(get_witness_host(map, *map.find_node(id)));
+    }
   }
+  const size_t reporter_count = reporter_hosts.size();
   if (reporter_count >= std::max(count_required_reporters(map), former_reporter_count)) return true;
   // The counts alone treat every node that is out as if it could report.
   if (witness_count >= count_required_witnesses(map, min_witness_count)) return true;

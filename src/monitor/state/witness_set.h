@@ -8,8 +8,13 @@
 
 namespace reckon {
 
-// Returns n such that a cold start that recovers `map` hears from one of any n nodes that are up in
-// it. From feature level 4, a pool with one replica beside larger ones lowers n only to 2.
+// Returns the value by which a cold start tells the hosts of `map` apart. Below feature level 5, a
+// leader may have had a commit witnessed on one host, so each node counts as a host.
+uint64_t get_witness_host(const ClusterMap& map, const NodeInfo& node);
+
+// Returns n such that a cold start that recovers `map` hears from one of any n nodes on distinct
+// hosts that are up in it. From feature level 4, a pool with one replica beside larger ones lowers
+// n only to 2.
 uint32_t count_required_reporters(const ClusterMap& map);
 
 // Returns the storage nodes that a cold start consults if it recovers `map`.
@@ -37,9 +42,9 @@ struct RecoverableMaps {
 };
 
 // Returns whether every cold start gets a report from one of `witnesses`, the nodes that have
-// persisted a commit's stamp. `map` is the current one. As many required reporters suffice as
-// count_required_reporters() returns for any of the maps. So do R nodes that are at least half of
-// the witnesses of each map.
+// persisted a commit's stamp. `map` is the current one. Required reporters suffice on as many hosts
+// as count_required_reporters() returns for any of the maps. So do R nodes that are at least half
+// of the witnesses of each map.
 bool is_commit_witnessed(const ClusterMap& map, const RecoverableMaps& recoverable,
                          const std::set<NodeId>& witnesses);
 

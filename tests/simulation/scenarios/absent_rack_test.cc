@@ -71,5 +71,30 @@ TEST_F(AbsentRack, ColdStartWaitsForARackThatMayHaveServedAlone) {
   cluster_.check_final_state();
 }
 
+// Seven racks have one host each, with three nodes.
+class AbsentHosts : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(AbsentHosts, ColdStartNeedsAllHostsButTwo) {
+  const uint32_t absent_host_count = GetParam();
+  CheckedCluster cluster(1, {.node_count = 21, .rack_count = 7, .nodes_per_host = 3});
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().put_object(client, {"key"})));
+  for (SimulatedServer* const server : cluster.get_servers()) server->crash(CrashMode::PowerLoss);
+  cluster.get_monitors()[1].start();
+  cluster.get_monitors()[2].start();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (node.get_id().value % 7 >= absent_host_count) node.start();
+  }
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.find_leader() != nullptr, absent_host_count <= 2);
+
+  for (SimulatedServer* const server : cluster.get_servers()) {
+    if (!server->is_running()) server->start();
+  }
+  cluster.check_final_state();
+}
+
+INSTANTIATE_TEST_SUITE_P(HostCounts, AbsentHosts, testing::Values(1, 2, 3));
+
 }  // namespace
 }  // namespace reckon::simulation

@@ -50,6 +50,21 @@ TEST_F(WitnessRule, ReplicaCountOfRequiredReportersSuffices) {
   EXPECT_FALSE(is_witnessed({0, 1, 2, 3}, {2, 3, 4, 5}));
 }
 
+TEST_F(WitnessRule, RequiredReportersOnOneHostCountOnceFromLevel5) {
+  ASSERT_TRUE(editor_.set_node({{1}, "node:1", "rack", "0", kUnitWeight, {2}}));
+  const auto have_same_host = [this] {
+    const paxos::WitnessSet witnesses = select_witnesses(*editor_.build_map());
+    return witnesses.nodes[0].host_key == witnesses.nodes[1].host_key;
+  };
+  ASSERT_TRUE(editor_.set_feature_level(kRelease05FeatureLevel - 1));
+  EXPECT_TRUE(is_witnessed({0, 1, 2, 3}, {0, 1, 2}));
+  EXPECT_FALSE(have_same_host());
+  ASSERT_TRUE(editor_.set_feature_level(kRelease05FeatureLevel));
+  EXPECT_FALSE(is_witnessed({0, 1, 2, 3}, {0, 1, 2}));
+  EXPECT_TRUE(is_witnessed({0, 1, 2, 3}, {0, 2, 3}));
+  EXPECT_TRUE(have_same_host());
+}
+
 TEST_F(WitnessRule, HalfOfAllNodesSufficeWhateverTheRequiredReporters) {
   EXPECT_TRUE(is_witnessed({}, {4, 5, 6, 7, 8}));
   EXPECT_TRUE(is_witnessed({0, 1, 2, 3}, {4, 5, 6, 7, 8}));
