@@ -2,7 +2,7 @@
  * One pg with one key: replication, peering, leases and reads from any member, while the map
  * changes and nodes restart with current, old or empty disks. Follows
  * src/pg/{peering,membership,replica,read_barrier}.cc, src/protocol/seal_quorum.cc and
- * src/monitor/pg_records/pg_record_table.cc. README.md lists the abstractions.
+ * src/monitor/state/pg_record_table.cc. README.md lists the abstractions.
  *
  * A pg record is named by its latest activation. Defining a WITHOUT_* macro removes one rule.
  */
