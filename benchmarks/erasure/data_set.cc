@@ -123,7 +123,8 @@ class DataSetWriter {
     const size_t column_size = std::ranges::max_element(data_columns, {}, get_size)->size();
     std::vector<InputShard> inputs;
     std::vector<OutputShard> outputs;
-    for (SlotIndex slot = 0; slot < profile.get_slot_count(); ++slot) {
+    for (size_t index = 0; index < columns.size(); ++index) {
+      const auto slot = static_cast<SlotIndex>(index);
       columns[slot].resize(column_size);
       if (slot < profile.data_count) {
         inputs.push_back({slot, columns[slot].data()});

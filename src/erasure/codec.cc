@@ -135,11 +135,11 @@ Result<Bytes> ShardDecoder::read_slots(SlotSet slots) const {
   ShardList<OutputShard> outputs;
   Result<void> result;
   Bytes shards = Bytes::create(slots.count() * shard_size, [&](char* buffer) {
-    for (SlotIndex slot = first_slot; slot < first_slot + slots.count(); ++slot) {
+    for (size_t slot = first_slot; slot < first_slot + slots.count(); ++slot) {
       if (present_slots_[slot]) {
         std::ranges::copy(shards_[slot].view(), buffer);
       } else {
-        outputs.push_back({slot, buffer});
+        outputs.push_back({static_cast<SlotIndex>(slot), buffer});
       }
       buffer += shard_size;
     }

@@ -16,6 +16,7 @@ constexpr SlotSet kAllDataSlots(0b1111);
 // Each character is the holder of one slot: fast, slow or down. A source's index is its slot.
 ShardReadPlanner make_planner(SlotSet needed_slots, std::string_view holders) {
   std::vector<ShardSource> sources;
+  sources.reserve(holders.size());
   for (size_t slot = 0; slot < holders.size(); ++slot) {
     sources.push_back({static_cast<SlotIndex>(slot),
                        static_cast<HolderHealth>(std::string_view("fsd").find(holders[slot]))});

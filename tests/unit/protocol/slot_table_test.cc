@@ -72,8 +72,9 @@ class SlotTableTest : public SlotFixture {
     }
     const SlotTargets targets = compute_targets();
     for (int round = 0; round < 2; ++round) {
-      for (SlotIndex slot = 0; slot < table_.slots.size(); ++slot)
-        ASSERT_TRUE(update_slots({slot}));
+      for (size_t slot = 0; slot < table_.slots.size(); ++slot) {
+        ASSERT_TRUE(update_slots({static_cast<SlotIndex>(slot)}));
+      }
       assign_targets(targets, domain);
     }
     std::set<NodeId> current_ids;
