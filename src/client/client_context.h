@@ -48,12 +48,13 @@ struct ClientContext {
   // Records the answer of a node, through a relay, to a transmission at `send_time`.
   void record_relayed_answer(MonotonicTime send_time, MonotonicTime time) {
     if (time - send_time > options.read_target_delay / 2) return;
-    broken_link_expiry_time = time + RelayTable::kMonitorDelay;
+    broken_link_expiry_time = time + durations::kOutage;
     if (has_broken_link(time)) data_window.restore_initial_limits();
   }
   // Records any answer, direct or not, to a transmission at `send_time`. Returns whether it shows
   // spare capacity.
   bool record_answer(MonotonicTime send_time, MonotonicTime time) {
+    budget.record_answer();
     // A client that has not read yet has only `hedge_delay`, which may be below its round-trip
     // time.
     const Duration timeout =
@@ -63,10 +64,24 @@ struct ClientContext {
     node_health.record_timely_answer(send_time);
     return true;
   }
+  // Returns the time that an operation needs to be worth sending after a wait in the window. A
+  // client that is cut off would otherwise send every operation just before its deadline.
+  Duration get_expected_latency(RequestKind kind, Channel channel, MonotonicTime time) {
+    if (relays.is_cut_off(time)) return options.send_timeout;
+    // Without a recent queue, the estimate may be from a fault that has ended (P9).
+    const AttemptWindow& window = get_window(channel);
+    return window.has_low_queue_delay(kind, time)
+               ? 0s
+               : window.get_timeout(kind, /*opens_connection=*/false);
+  }
   // `latency` is that of a request to a monitor, on a new connection.
   void record_round_trip(Duration latency) {
     data_window.record_round_trip(latency);
     bulk_window.record_round_trip(latency);
+  }
+  void record_read_size(size_t size_bytes) {
+    datagrams.record_read_size(size_bytes);
+    mean_read_size_bytes = (7 * mean_read_size_bytes + size_bytes) / 8;
   }
   void record_read(MonotonicTime time) {
     read_interval += (time - std::exchange(last_read_time, time) - read_interval) / 8;
@@ -98,6 +113,7 @@ struct ClientContext {
   AttemptBudget budget{scheduler};
   // A moving mean of the time between two reads.
   Duration read_interval{};
+  size_t mean_read_size_bytes = 0;
   MonotonicTime last_read_time = scheduler.get_time();
   MonotonicTime broken_link_expiry_time = MonotonicTime::min();
   ClientCounters counters;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/attempts/durations.h"
 #include "protocol/large_object.h"
 #include "runtime/transport.h"
 
@@ -25,22 +26,14 @@ struct ClientCoreOptions {
   Duration mutation_poll_delay = 100ms;
   // Replaces both for a request on Channel::Bulk.
   Duration bulk_hedge_delay = 250ms;
-  // After this long, an attempt leaves its window and may be repeated. The value then doubles.
-  Duration send_timeout = 2s;
+  // After this long, an attempt leaves its window and may be repeated. The interval then doubles.
+  Duration send_timeout = durations::kOutage;
 
   // The queue delays that the windows steer toward.
   Duration read_target_delay = 150ms;
   Duration mutation_target_delay = 250ms;
   Duration bulk_target_delay = 1s;
 
-  // Retry delays double from the minimum up to a quarter of the operation's age, clamped to the
-  // range from `failover_retry_delay` to `max_retry_delay`.
-  Duration min_retry_delay = 4ms;
-  Duration failover_retry_delay = 80ms;
-  Duration max_retry_delay = 1s;
-
-  // The operations of a client share one poll in this interval.
-  Duration min_poll_interval = 20ms;
   // Without a map, the client asks another server after this long. The value doubles.
   Duration bootstrap_interval = 400ms;
   // How long a new pool or access key may take to reach the storage nodes. PoolNotFound and

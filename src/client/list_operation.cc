@@ -7,8 +7,7 @@ class ListOperation final : public Operation {
  public:
   ListOperation(ClientSession& session, NodeId node, ListRequest request, ListTimeouts timeouts,
                 Callback<Result<ListResult>> on_done)
-      : Operation(session, RequestKind::Read, {request.pool, request.pg_indexes.front()},
-                  {timeouts.timeout}),
+      : Operation(session, RequestKind::Read, {request.pool}, {timeouts.timeout}),
         node_(node),
         request_(std::move(request)),
         timeouts_(timeouts),
@@ -20,7 +19,7 @@ class ListOperation final : public Operation {
   void report_success(ListResult result) { std::exchange(on_done_, nullptr)(std::move(result)); }
 
  private:
-  ReplicaSet get_targets(const RoutingMap& map) const override {
+  ReplicaSet get_targets(const RoutingMap& map, PgId /*pg*/) const override {
     return map.get_map()->get_liveness(node_).is_up ? ReplicaSet{node_} : ReplicaSet{};
   }
 
@@ -31,7 +30,7 @@ class ListOperation final : public Operation {
 
   std::optional<Error> find_early_error(MonotonicTime time) const override {
     ClientSession& session = get_session();
-    if (get_targets(*session.map_tracker.get_routing_map()).empty()) {
+    if (!session.get_map().get_liveness(node_).is_up) {
       return Error{ErrorCode::Unavailable, fmt::format("storage node {} is down", node_)};
     }
     const std::optional<Error>& error = get_last_error();

@@ -23,23 +23,28 @@ bool has_current_map(const ReplyHeader& reply, Epoch request_epoch) {
 }  // namespace
 
 bool MapTracker::is_poll_due(MonotonicTime time) const {
-  return last_poll_time_ <= time - context_.options.min_poll_interval;
+  return last_poll_time_ <= time - durations::kMinPollInterval;
 }
 
 Duration MapTracker::get_poll_timeout() const {
   return std::min(context_.data_window.get_timeout(RequestKind::Read, /*opens_connection=*/true),
-                  AttemptBudget::kFloorInterval);
+                  durations::kStep);
 }
 
 void MapTracker::poll_server(const Destination& server, Callback<> on_reply) {
   send_poll(server, /*is_paid=*/true, std::move(on_reply));
 }
 
+void MapTracker::poll_next_server(MonotonicTime start_time) {
+  const ClusterMap& map = *routing_map_->get_map();
+  if (map.get_nodes().empty()) return;
+  poll_server(context_.relays.select_server(map, {start_time, get_poll_timeout()},
+                                            context_.scheduler.get_time()));
+}
+
 void MapTracker::poll_once(MonotonicTime start_time) {
   const MonotonicTime time = context_.scheduler.get_time();
-  const ClusterMap& map = *routing_map_->get_map();
-  if (!is_poll_due(time) || !context_.budget.is_available(time) || map.get_nodes().empty()) return;
-  poll_server(context_.relays.select_server(map, {start_time, get_poll_timeout()}, time));
+  if (is_poll_due(time) && context_.budget.is_available(time)) poll_next_server(start_time);
 }
 
 void MapTracker::send_poll(const Destination& server, bool is_paid, Callback<> on_reply) {

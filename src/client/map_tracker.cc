@@ -13,8 +13,8 @@ MapTracker::MapTracker(ClientContext& context, Callback<> on_map_change)
       on_map_change_(std::move(on_map_change)),
       key_denials_(context.scheduler),
       monitor_cursor_(context.scheduler.generate_random()),
-      bootstrap_backoff_(context.options.bootstrap_interval, context.options.max_retry_delay),
-      poll_backoff_(context.options.min_retry_delay, AttemptBudget::kFloorInterval / 2),
+      bootstrap_backoff_(context.options.bootstrap_interval, durations::kMaxTimeout),
+      poll_backoff_(durations::kMinRetryDelay, durations::kFaultTimeout),
       poll_timer_(context.scheduler) {}
 
 const PoolInfo* MapTracker::find_pool(std::string_view name) const {
@@ -61,7 +61,10 @@ void MapTracker::handle_header(const ReplyHeader& header, MonotonicTime time) {
   // A node without a map has not learned the cluster time either.
   if (fatal_error_ || header.map_stamp.epoch == Epoch{}) return;
   // The end of an outage would otherwise bring every client's handshake to the monitors.
-  if (time - last_reply_time_ >= RelayTable::kMonitorDelay) monitor_calls_.clear();
+  const bool ends_silence = time - last_reply_time_ >= durations::kOutage;
+  if (ends_silence) monitor_calls_.clear();
+  if (ends_silence || context_.node_health.get_outage_end_time() > last_reply_time_)
+    on_map_change_();
   record_time_sample({header.cluster_time, time});
   last_reply_time_ = time;
   poll_error_.reset();
@@ -153,7 +156,7 @@ Task<Result<void>> MapTracker::poll_until(RetrySchedule schedule, std::function<
       poll_for_waiters(/*is_paid=*/false);
     }
     Timer timer(context_.scheduler);
-    timer.start(std::min(schedule.get_remaining_time(), context_.options.max_retry_delay),
+    timer.start(std::min(schedule.get_remaining_time(), durations::kMaxTimeout),
                 waiter.wakeup.get_callback());
     co_await waiter.wakeup;
   }

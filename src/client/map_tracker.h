@@ -45,8 +45,9 @@ class MapTracker {
   Duration get_poll_timeout() const;
   // Asks `server` for a newer map, at the cost of the budget. `on_reply` runs if it answers.
   void poll_server(const Destination& server, Callback<> on_reply = nullptr);
-  // Polls the next server if that is due and the budget allows it. The caller has been waiting for
-  // the cluster since `start_time`.
+  // The same for the best server. The caller has been waiting for the cluster since `start_time`.
+  void poll_next_server(MonotonicTime start_time);
+  // The same, if a poll is due and the budget allows it.
   void poll_once(MonotonicTime start_time);
 
   // Polls until a server has answered a poll that was sent at or after `time`.

@@ -45,16 +45,17 @@ struct PoolBinding {
 // Channel::Bulk. A datagram does the same, and is repeated on a connection.
 class ReadOperation final : public Operation {
  public:
-  ReadOperation(RequestRouter& router, PoolBinding pool, PgId pg, uint64_t member_selector,
-                ReadRequest request, CallOptions options, Callback<Result<ReadResult>> on_done)
-      : Operation(router.get_session(), RequestKind::Read, pg,
-                  add_transfer_wait(options, request.key)),
+  ReadOperation(RequestRouter& router, PoolBinding pool, KeyLocation location,
+                uint64_t member_selector, ReadRequest request, CallOptions options,
+                size_t expected_size_bytes, Callback<Result<ReadResult>> on_done)
+      : Operation(router.get_session(), RequestKind::Read, location,
+                  add_transfer_wait(options, request.key), expected_size_bytes),
         router_(router),
         pool_(std::move(pool)),
         request_(std::move(request)),
         member_selector_(member_selector),
         on_done_(std::move(on_done)) {
-    request_.pool = pg.pool;
+    request_.pool = location.pool;
     router.get_context().record_read(get_start_time());
     if (request_.range.length > datagram::kMaxDataSize &&
         !router.get_context().datagrams.expects_small_read()) {
@@ -73,26 +74,26 @@ class ReadOperation final : public Operation {
     add_version_floor(result.info, pool_.version_floor);
     add_version_floor(result.purge_floor, pool_.version_floor);
     if (!is_data_omitted) {
-      router_.get_context().datagrams.record_read_size(length);
+      router_.get_context().record_read_size(length);
       return std::exchange(on_done_, nullptr)(std::move(result));
     }
     auto* const repetition = new ReadOperation(
-        router_, std::move(pool_), get_pg(), member_selector_, std::move(request_),
-        {get_remaining_time(), was_pipelined_ ? Channel::Bulk : Channel::Data},
+        router_, std::move(pool_), get_location(), member_selector_, std::move(request_),
+        {get_remaining_time(), was_pipelined_ ? Channel::Bulk : Channel::Data}, length,
         std::move(on_done_));
     repetition->require_connection();
     router_.start_operation(*repetition);
   }
 
  private:
-  ReplicaSet get_targets(const RoutingMap& map) const override {
+  ReplicaSet get_targets(const RoutingMap& map, PgId pg) const override {
     const ClientContext& context = get_session().context;
     const bool needs_primary = request_.intent && context.scheduler.get_time() - get_start_time() <
                                                       WriteIntent::kMaxStartTimeError;
     if (needs_primary || context.options.reads_only_from_primary) {
-      return select_primary(map, get_pg());
+      return select_primary(map, pg);
     }
-    return map.get_read_order(get_pg(), member_selector_);
+    return map.get_read_order(pg, member_selector_);
   }
 
   void send_request(Attempt& attempt) override {
@@ -100,8 +101,8 @@ class ReadOperation final : public Operation {
     request_.range.length_limit = is_pipelined(attempt)
                                       ? get_session().context.options.max_pipelined_read_size
                                       : kMaxInlineSize;
-    was_datagram_ |= attempt.is_datagram;
-    if (attempt.is_datagram) request_.range.length_limit = datagram::kMaxDataSize;
+    was_datagram_ |= attempt.is_datagram();
+    if (attempt.is_datagram()) request_.range.length_limit = datagram::kMaxDataSize;
     send_message(this, attempt, request_);
   }
 
@@ -125,16 +126,18 @@ class ReadOperation final : public Operation {
 
 class MutateOperation final : public Operation {
  public:
-  MutateOperation(RequestRouter& router, PoolBinding pool, PgId pg, MutateRequest request,
-                  CallOptions options, Callback<Result<MutationResult>> on_done)
-      : Operation(router.get_session(), RequestKind::Mutation, pg,
+  MutateOperation(RequestRouter& router, PoolBinding pool, KeyLocation location,
+                  MutateRequest request, CallOptions options,
+                  Callback<Result<MutationResult>> on_done)
+      : Operation(router.get_session(), RequestKind::Mutation, location,
                   add_transfer_wait(options, request.mutation.object.key),
                   request.mutation.object.data.size()),
         router_(router),
         pool_(std::move(pool)),
         request_(std::move(request)),
         on_done_(std::move(on_done)) {
-    request_.pool = pg.pool;
+    request_.pool = location.pool;
+    if (request_.mutation.object.data.size() > datagram::kMaxDataSize) require_connection();
     // A version from an earlier pool wraps around to a value that no object has.
     for (Condition& condition : request_.mutation.conditions) {
       condition.version -= pool_.version_floor;
@@ -154,8 +157,8 @@ class MutateOperation final : public Operation {
   }
 
  private:
-  ReplicaSet get_targets(const RoutingMap& map) const override {
-    return select_primary(map, get_pg());
+  ReplicaSet get_targets(const RoutingMap& map, PgId pg) const override {
+    return select_primary(map, pg);
   }
 
   void send_request(Attempt& attempt) override {
@@ -238,10 +241,9 @@ Task<Result<MutationResult>> mutate_after_poll(RequestRouter& router, std::strin
 }  // namespace
 
 RequestRouter::RequestRouter(ClientContext& context)
-    : session_(new ClientSession{context, MapTracker(context, [this] {
-                                   for (Operation& operation : operations_)
-                                     operation.handle_map_change();
-                                 })}) {}
+    : session_(std::make_unique<ClientSession>(context, [this] {
+        for (Operation& operation : operations_) operation.handle_path_change();
+      })) {}
 
 RequestRouter::~RequestRouter() {
   tasks_.cancel_all();
@@ -276,18 +278,20 @@ void RequestRouter::send_read(std::string_view pool, ReadRequest request, CallOp
   // uses every member and each chunk is cached once.
   uint64_t member_selector =
       get_key_space(request.key) == KeySpace::Chunk ? hash_object_name(request.key) : key_hash;
-  const PgId pg = get_pg(*pool_info, key_hash);
   if (request.is_for_fence) {
     member_selector = request.member_index;
   } else {
     if (get_context().hot_keys.record_read(member_selector)) {
       member_selector = get_context().scheduler.generate_random();
     }
-    member_selector = avoid_long_queue(*session_, pg, member_selector);
+    member_selector = avoid_long_queue(*session_, get_pg(*pool_info, key_hash), member_selector);
   }
-  start_operation(*new ReadOperation(*this, {std::string(pool), pool_info->version_floor}, pg,
-                                     member_selector, std::move(request), options,
-                                     std::move(on_done)));
+  const size_t expected_size_bytes = std::min<uint64_t>(
+      request.range.length,
+      options.channel == Channel::Bulk ? kMaxInlineSize : get_context().mean_read_size_bytes);
+  start_operation(*new ReadOperation(*this, {std::string(pool), pool_info->version_floor},
+                                     {pool_info->id, key_hash}, member_selector, std::move(request),
+                                     options, expected_size_bytes, std::move(on_done)));
 }
 
 void RequestRouter::send_mutation(std::string_view pool, MutateRequest request, Duration timeout,
@@ -303,10 +307,11 @@ void RequestRouter::send_mutation(std::string_view pool, MutateRequest request, 
     return run_task(mutate_after_poll(*this, std::string(pool), std::move(request), timeout),
                     std::move(on_done));
   }
-  const PgId pg = get_pg(*pool_info, get_key_hash(request.mutation.object.key));
+  const KeyLocation location{pool_info->id, get_key_hash(request.mutation.object.key)};
   const Channel channel = choose_channel(request.mutation.object.data.size());
-  start_operation(*new MutateOperation(*this, {std::string(pool), pool_info->version_floor}, pg,
-                                       std::move(request), {timeout, channel}, std::move(on_done)));
+  start_operation(*new MutateOperation(*this, {std::string(pool), pool_info->version_floor},
+                                       location, std::move(request), {timeout, channel},
+                                       std::move(on_done)));
 }
 
 Future<Result<ReadResult>> RequestRouter::read_key(std::string_view pool, ReadRequest request,

@@ -48,7 +48,7 @@ class RequestRouter {
   virtual void send_listing(NodeId node, ListRequest request, ListTimeouts timeouts,
                             Callback<Result<ListResult>> on_done);
 
-  // Starts a new `operation`, which owns itself, and tells it of each map change.
+  // Starts a new `operation`, which owns itself, and tells it of each new map and relay.
   void start_operation(Operation& operation);
 
   // Runs `task`, starting after this call, and passes its result to `on_done`.

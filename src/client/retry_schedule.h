@@ -12,7 +12,7 @@ class RetrySchedule {
       : context_(context),
         start_time_(context.scheduler.get_time()),
         deadline_(start_time_ + std::clamp<Duration>(timeout, 0s, kMaxTimeout)),
-        delay_(context.options.min_retry_delay) {}
+        delay_(durations::kMinRetryDelay) {}
 
   MonotonicTime get_start_time() const { return start_time_; }
   MonotonicTime get_deadline() const { return context_.is_closed ? start_time_ : deadline_; }
@@ -31,9 +31,7 @@ class RetrySchedule {
   // the deadline.
   Duration get_next_delay() {
     const MonotonicTime time = context_.scheduler.get_time();
-    const Duration max_delay =
-        std::clamp((time - start_time_) / 4, context_.options.failover_retry_delay,
-                   context_.options.max_retry_delay);
+    const Duration max_delay = durations::get_max_retry_delay(time - start_time_);
     const Duration delay = std::exchange(delay_, std::min(2 * delay_, max_delay));
     return std::min(apply_jitter(context_.scheduler, delay), std::max(deadline_, time) - time);
   }

@@ -32,15 +32,21 @@ void AttemptBudget::add_waiter(Waiter& waiter, Callback<> on_available) {
 }
 
 void AttemptBudget::record_send(double cost, MonotonicTime time) {
+  if (unanswered_count_++ == 0) burst_end_time_ = time + durations::kMinPollInterval;
   // What the floor allows is free.
   update_credit(*credit_, [&](double credit) {
     return credit >= 1 ? std::max(credit - cost, -kMaxDebt) : std::min(credit, 0.0);
   });
-  floor_time_ = time + (time < short_floor_end_time_ ? kShortFloorInterval : kFloorInterval);
+  floor_time_ = time + (time < short_floor_end_time_ ? durations::kShortStep : durations::kStep);
+}
+
+void AttemptBudget::record_answer() {
+  unanswered_count_ = 0;
+  if (!waiters_.empty() && *credit_ >= 1) schedule_waiters();
 }
 
 void AttemptBudget::refund_credit(double cost) {
-  if (cost > 0) short_floor_end_time_ = scheduler_.get_time() + kShortFloorDuration;
+  if (cost > 0) short_floor_end_time_ = scheduler_.get_time() + durations::kOutage;
   add_credit(cost);
 }
 
@@ -59,7 +65,7 @@ void AttemptBudget::add_credit(double credit) {
   update_credit(*credit_, [&](double previous) {
     return waiters_.empty() ? std::min(previous + credit, kMaxCredit) : previous + credit;
   });
-  if (!waiters_.empty() && *credit_ >= 1) schedule_waiters();
+  record_answer();
 }
 
 void AttemptBudget::schedule_waiters() {

@@ -4,21 +4,20 @@
 #include <boost/intrusive/list.hpp>
 #include <memory>
 
+#include "client/attempts/durations.h"
 #include "runtime/scheduler.h"
 
 namespace reckon {
 
 // Pays for all that a client sends beside its first attempts: hedges, retries, polls and pings.
-// Without credit it allows one in each kFloorInterval, which P9 needs. The unit of credit is one
+// Without credit it allows one in each durations::kStep, which P9 needs. The unit of credit is one
 // small request. See journal/client-attempts.md.
 class AttemptBudget {
  public:
-  static constexpr Duration kFloorInterval = 500ms;
-  // Replaces kFloorInterval for kShortFloorDuration after refund_credit(). Each step around a fault
-  // would otherwise take kFloorInterval, although the network has no queue.
-  static constexpr Duration kShortFloorInterval = 100ms;
-  static constexpr Duration kShortFloorDuration = 2s;
   static constexpr double kMaxCredit = 6;
+  // After this many transmissions without any answer, the client may be cut off. Only the floor
+  // then applies, except to the rest of a burst.
+  static constexpr uint32_t kMaxUnansweredCount = 3;
 
   // Leaves the queue when it is unlinked or destroyed.
   struct Waiter : boost::intrusive::list_base_hook<
@@ -39,7 +38,10 @@ class AttemptBudget {
   // Returns whether the caller may send now, without passing a waiter.
   bool is_available(MonotonicTime time) const { return waiters_.empty() && has_credit(time); }
   // The same for a caller that has had its turn.
-  bool has_credit(MonotonicTime time) const { return *credit_ >= 1 || time >= floor_time_; }
+  bool has_credit(MonotonicTime time) const {
+    return (*credit_ >= 1 && (unanswered_count_ < kMaxUnansweredCount || time < burst_end_time_)) ||
+           time >= floor_time_;
+  }
   // Returns whether recent transmissions have cost much more than the credit, as when a large
   // object was transferred twice.
   bool is_overdrawn() const { return *credit_ < -kMaxCredit / 2; }
@@ -47,7 +49,10 @@ class AttemptBudget {
   void add_waiter(Waiter& waiter, Callback<> on_available);
 
   void record_send(double cost, MonotonicTime time);
-  // Returns the `cost` of a poll or ping that was answered without a queue delay.
+  // For any answer of a server.
+  void record_answer();
+  // Returns the `cost` of a poll or ping that was answered without a queue delay. The floor is
+  // then durations::kShortStep for a while, since each step around a fault would otherwise be slow.
   void refund_credit(double cost);
   // A transmission of `cost` that was needed pays for two, so that a backlog behind a fault drains
   // at an exponential rate.
@@ -65,6 +70,8 @@ class AttemptBudget {
   Scheduler& scheduler_;
   // Exceeds kMaxCredit only until the waiters have been resumed.
   std::shared_ptr<Credit> credit_ = create_credit();
+  uint32_t unanswered_count_ = 0;
+  MonotonicTime burst_end_time_;
   MonotonicTime floor_time_ = MonotonicTime::min();
   MonotonicTime short_floor_end_time_ = MonotonicTime::min();
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;

@@ -10,10 +10,10 @@ namespace {
 constexpr int kColdRoundTripCount = 3;
 // A mutation passes about this many of the queues of which a read passes one.
 constexpr int kMutationQueueCount = 4;
-// A queue delay above the target divided by this is high, and counts for kMaxTimeout.
+// A queue delay above the target divided by this is high, and counts for durations::kMaxTimeout.
 constexpr int kLowQueueDelayDivisor = 2;
 // Above this, the queue that the window allows would make reads overdue, and so cause hedges.
-constexpr Duration kMaxReadTargetDelay = AttemptWindow::kMaxTimeout / 4;
+constexpr Duration kMaxReadTargetDelay = durations::kMaxTimeout / 4;
 // With group commit, a mutation waits for the running log write and then for its own, however few
 // are in flight. A smaller window would only make the groups smaller. The third sync allows for
 // the slowest member, and for the primary's sampling, which underestimates the latency.
@@ -71,9 +71,13 @@ AttemptWindow::AttemptWindow(Scheduler& scheduler, const AttemptWindowOptions& o
       mutations_{LatencyEstimator(options.min_mutation_timeout, /*max_sample_factor=*/8)} {}
 
 Duration AttemptWindow::get_timeout(RequestKind kind, bool opens_connection) const {
-  const Duration set_up_time =
-      opens_connection ? (kColdRoundTripCount - 1) * reads_.latencies.get_timeout() : 0s;
-  return std::min(get_queue(kind).latencies.get_timeout() + set_up_time, kMaxTimeout);
+  const Duration connect_timeout = opens_connection ? get_connect_timeout() : 0s;
+  return std::min(get_queue(kind).latencies.get_timeout() + connect_timeout,
+                  durations::kMaxTimeout);
+}
+
+Duration AttemptWindow::get_connect_timeout() const {
+  return (kColdRoundTripCount - 1) * reads_.latencies.get_timeout();
 }
 
 bool AttemptWindow::is_slow_read(Duration latency, bool has_opened_connection) const {
@@ -82,7 +86,7 @@ bool AttemptWindow::is_slow_read(Duration latency, bool has_opened_connection) c
 }
 
 bool AttemptWindow::has_low_queue_delay(RequestKind kind, MonotonicTime time) const {
-  return get_queue(kind).high_delay_time < time - kMaxTimeout;
+  return get_queue(kind).high_delay_time < time - durations::kMaxTimeout;
 }
 
 // A queue that reads see too is left to their limit, which holds back both kinds in order.

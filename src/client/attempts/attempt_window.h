@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "client/attempts/delay_limit.h"
+#include "client/attempts/durations.h"
 #include "client/attempts/service_order.h"
 #include "rpc/latency_estimator.h"
 #include "runtime/scheduler.h"
@@ -27,9 +28,6 @@ struct AttemptWindowOptions {
 // holds back. See journal/client-attempts.md.
 class AttemptWindow {
  public:
-  // No estimate delays the next attempt for longer (P9).
-  static constexpr Duration kMaxTimeout = 1s;
-
   // The right to have one attempt in flight, until it is released or destroyed.
   class Permit : public boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -69,6 +67,8 @@ class AttemptWindow {
 
   // Returns the longest latency that recent replies suggest.
   Duration get_timeout(RequestKind kind, bool opens_connection) const;
+  // Returns what a new connection adds to it.
+  Duration get_connect_timeout() const;
   // Returns whether `latency` is far above that of the other recent reads.
   bool is_slow_read(Duration latency, bool has_opened_connection) const;
   // Returns whether no recent reply has shown a queue.
@@ -92,7 +92,7 @@ class AttemptWindow {
   // Returns whether a slow link explains the wait for a permit: an attempt is transferring data,
   // and operations do not start faster than they finish.
   bool is_delayed_by_transfer(MonotonicTime time) const {
-    return last_transfer_time_ >= time - kMaxTimeout && !order_.has_overload();
+    return last_transfer_time_ >= time - durations::kMaxTimeout && !order_.has_overload();
   }
 
  private:

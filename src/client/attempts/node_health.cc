@@ -18,7 +18,10 @@ void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
   State& state = get_state(node);
   state.last_reply_time = time;
   state.clear_marks();
-  if (get_silence_duration(time) >= kMinOutageDuration) outage_end_time_ = time;
+  if (get_silence_duration(time) >= durations::kOutage) {
+    outage_start_time_ = *silence_start_time_;
+    outage_end_time_ = time;
+  }
   silence_start_time_.reset();
 }
 
@@ -28,10 +31,13 @@ void NodeHealth::record_delivery(NodeId node, MonotonicTime send_time, Monotonic
   if (last_loss_time_ < time - kMaxLossAge) loss_share_ = 0;
   if (!state.has_lost_packet || send_time < *state.silent_time) return;
 
-  // An outage also ends when the client finds one of few reachable nodes, but those lose no packet.
+  // An outage also ends when the client finds one of few reachable nodes, but those lose no packet
+  // during it.
   const bool has_cut_off_ended =
-      get_silence_duration(time) >= kMinOutageDuration ||
-      outage_end_time_ > std::max(*state.silent_time, time - kLossLifetime);
+      get_silence_duration(time) >= durations::kOutage
+          ? *state.silent_time >= *silence_start_time_
+          : *state.silent_time >= outage_start_time_ &&
+                outage_end_time_ > std::max(*state.silent_time, time - kLossLifetime);
   if (has_cut_off_ended) {
     std::ranges::for_each(states_, &State::clear_marks);
     loss_share_ = 1;
@@ -56,7 +62,7 @@ void NodeHealth::mark_silent(NodeId node, bool is_unreachable, MonotonicTime tim
   state.is_unreachable |= is_unreachable;
   if (state.silent_time) return;
   state.silent_time = time;
-  state.next_probe_time = time + kProbeInterval;
+  state.next_probe_time = time + durations::kStep;
 }
 
 const SlowNode* NodeHealth::find_slow_node(NodeId node) const {
@@ -89,7 +95,8 @@ void NodeHealth::record_map(const MapPointer& map, MonotonicTime time) {
   for (const NodeInfo& node : map->get_nodes()) {
     if (!has_come_up(*previous_map, *map, node.id)) continue;
     State& state = get_state(node.id);
-    state = {.rejoin_end_time = time + kRejoinDuration, .in_flight_count = state.in_flight_count};
+    state = {.rejoin_end_time = time + durations::kOutage,
+             .in_flight_count = state.in_flight_count};
     transport_.close_stalled_connections({node.id, node.address});
   }
 }
@@ -99,12 +106,14 @@ bool NodeHealth::is_faulty(NodeId node) {
   return state.silent_time && *state.silent_time <= last_answered_send_time_;
 }
 
+bool NodeHealth::may_select_node(NodeId node, MonotonicTime time) {
+  const State& state = get_state(node);
+  return time >= state.rejoin_end_time && (!state.silent_time || time >= state.next_probe_time);
+}
+
 bool NodeHealth::try_select_node(NodeId node, MonotonicTime time) {
-  State& state = get_state(node);
-  if (time < state.rejoin_end_time) return false;
-  if (!state.silent_time) return true;
-  if (time < state.next_probe_time) return false;
-  state.next_probe_time = time + kProbeInterval;
+  if (!may_select_node(node, time)) return false;
+  get_state(node).next_probe_time = time + durations::kStep;
   return true;
 }
 

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "client/attempts/durations.h"
 #include "map/cluster_map.h"
 #include "protocol/slow_node.h"
 #include "runtime/transport.h"
@@ -14,13 +15,6 @@ namespace reckon {
 // nothing itself.
 class NodeHealth {
  public:
-  // A silent node gets one request in each such interval, to find out whether it has recovered.
-  static constexpr Duration kProbeInterval = 500ms;
-  // A node that has just come up is avoided for this long, because its pgs are still peering or
-  // reading through other members.
-  static constexpr Duration kRejoinDuration = 2s;
-  // A silence of all nodes for this long is an outage.
-  static constexpr Duration kMinOutageDuration = 2s;
   // Long enough for a client with few requests to meet the same host again.
   static constexpr Duration kSlowHostDuration = 20s;
 
@@ -76,13 +70,16 @@ class NodeHealth {
   // Returns whether a request that was sent after `time` had a timely answer. An earlier one is
   // then late because of its own path or target, and not because of congestion or a cut-off.
   bool is_overtaken(MonotonicTime time) const { return time < last_answered_send_time_; }
+  MonotonicTime get_answered_send_time() const { return last_answered_send_time_; }
   bool is_silent(NodeId node) { return get_state(node).silent_time.has_value(); }
   // Returns whether `node` is silent although other servers answer.
   bool is_faulty(NodeId node);
   bool is_unreachable(NodeId node) { return get_state(node).is_unreachable; }
 
-  // Returns false if the caller should prefer another node. For a silent node, a true result uses
-  // up the probe of this interval.
+  // Returns false if the caller should prefer another node: `node` has just come up, so that its
+  // pgs are still peering, or it is silent and has had its one request in durations::kStep.
+  bool may_select_node(NodeId node, MonotonicTime time);
+  // The same, but a true result counts as that request.
   bool try_select_node(NodeId node, MonotonicTime time);
 
   // The direct requests on Channel::Data that have no result yet.
@@ -110,8 +107,9 @@ class NodeHealth {
   Transport& transport_;
   std::optional<MonotonicTime> silence_start_time_;
   MonotonicTime last_answered_send_time_ = MonotonicTime::min();
-  MonotonicTime outage_end_time_ = MonotonicTime::min();
   MonotonicTime last_send_time_ = MonotonicTime::min();
+  MonotonicTime outage_start_time_ = MonotonicTime::min();
+  MonotonicTime outage_end_time_ = MonotonicTime::min();
   // A moving mean of the share of replies that follow a lost packet of the same node.
   double loss_share_ = 0;
   MonotonicTime last_loss_time_ = MonotonicTime::min();

@@ -1,18 +1,10 @@
 #include "client/attempts/relay_table.h"
 
-#include <absl/algorithm/container.h>
-
 namespace reckon {
 namespace {
 
 // A prime above any node count, so that its multiples visit every node, in distant racks.
 constexpr uint64_t kNodeStride = 2'654'435'761;
-// Enough for a storage node to find a relay of its own.
-constexpr Duration kRelayPingTimeout = 1s;
-// A monitor is polled at most once in this interval, unless it serves as a relay.
-constexpr Duration kMonitorPollInterval = 3s;
-// Relays, failed pings and outdated maps are forgotten after this long.
-constexpr Duration kStateLifetime = 5s;
 
 }  // namespace
 
@@ -40,11 +32,11 @@ Destination RelayTable::select_server(const ClusterMap& map, const Query& query,
 }
 
 bool RelayTable::is_cut_off(MonotonicTime time) const {
-  return health_.get_silence_duration(time) >= kMonitorDelay;
+  return health_.get_silence_duration(time) >= durations::kOutage;
 }
 
 bool RelayTable::has_recently_replied(const Destination& server, MonotonicTime time) {
-  return get_last_reply_time(server) >= time - kMonitorDelay;
+  return get_last_reply_time(server) >= time - durations::kOutage;
 }
 
 MonotonicTime RelayTable::get_last_reply_time(const Destination& server) {
@@ -53,19 +45,18 @@ MonotonicTime RelayTable::get_last_reply_time(const Destination& server) {
 }
 
 bool RelayTable::is_suitable(const Destination& server, const Query& query, MonotonicTime time) {
-  if ((query.target && server.server_id == *query.target) ||
-      absl::c_linear_search(query.excluded_servers, server)) {
-    return false;
-  }
+  if (query.target && server.server_id == *query.target) return false;
   const auto entry = servers_.find(server);
   if (entry == servers_.end()) return true;
   const ServerState state = entry->second;
   const bool is_poll_overdue = state.unanswered_poll_time > get_last_reply_time(server) &&
                                state.unanswered_poll_time <= time - query.poll_timeout;
-  const bool is_ping_overdue = state.unanswered_ping_time > time - kStateLifetime &&
-                               state.unanswered_ping_time <= time - kRelayPingTimeout;
+  // The timeout is enough for a storage node to find a relay of its own.
+  const bool is_ping_overdue = state.unanswered_ping_time > time - durations::kServiceBound &&
+                               (state.unanswered_ping_time <= time - durations::kMaxTimeout ||
+                                state.pinged_target == query.target);
   return !is_poll_overdue && !(query.target && is_ping_overdue) &&
-         state.outdated_map_time <= time - kStateLifetime;
+         state.outdated_map_time <= time - durations::kServiceBound;
 }
 
 std::optional<Destination> RelayTable::find_responsive_node(const ClusterMap& map,
@@ -76,7 +67,7 @@ std::optional<Destination> RelayTable::find_responsive_node(const ClusterMap& ma
   for (const NodeInfo& node : map.get_nodes()) {
     const MonotonicTime reply_time = health_.get_last_reply_time(node.id);
     // A node that is down but answers usually lacks its links to the others.
-    const std::pair rank(reply_time >= time - kMonitorDelay && map.get_liveness(node.id).is_up,
+    const std::pair rank(reply_time >= time - durations::kOutage && map.get_liveness(node.id).is_up,
                          reply_time);
     if (rank <= best_rank || health_.is_silent(node.id)) continue;
     Destination destination{node.id, node.address};
@@ -87,8 +78,7 @@ std::optional<Destination> RelayTable::find_responsive_node(const ClusterMap& ma
   return best_node;
 }
 
-std::optional<Destination> RelayTable::select_monitor(const ClusterMap& map, const Query& query,
-                                                      MonotonicTime time) {
+std::vector<Destination> RelayTable::list_monitors(const ClusterMap& map) const {
   std::vector<Destination> monitors;
   const std::span<const MonitorInfo> members = map.get_monitors();
   monitors.reserve(members.size() + configured_monitors_.size());
@@ -97,17 +87,24 @@ std::optional<Destination> RelayTable::select_monitor(const ClusterMap& map, con
   }
   // The map may be older than the addresses of all monitors.
   monitors.insert(monitors.end(), configured_monitors_.begin(), configured_monitors_.end());
+  return monitors;
+}
 
-  const bool has_waited = is_cut_off(time) || time - query.start_time >= kMonitorDelay;
-  for (const Destination& monitor : monitors) {
+std::optional<Destination> RelayTable::select_monitor(const ClusterMap& map, const Query& query,
+                                                      MonotonicTime time) {
+  const bool has_waited = is_cut_off(time) || time - query.start_time >= durations::kOutage;
+  for (const Destination& monitor : list_monitors(map)) {
     if (query.target && (has_waited || has_relays()) && has_recently_replied(monitor, time) &&
         is_suitable(monitor, query, time)) {
       return monitor;
     }
   }
-  if (!has_waited) return std::nullopt;
-  for (const Destination& monitor : monitors) {
-    if (servers_[monitor].last_poll_time <= time - kMonitorPollInterval) return monitor;
+  return has_waited ? find_due_monitor(map, time) : std::nullopt;
+}
+
+std::optional<Destination> RelayTable::find_due_monitor(const ClusterMap& map, MonotonicTime time) {
+  for (const Destination& monitor : list_monitors(map)) {
+    if (servers_[monitor].last_poll_time <= time - durations::kMonitorPollInterval) return monitor;
   }
   return std::nullopt;
 }
@@ -141,39 +138,57 @@ void RelayTable::record_poll_reply(const Destination& server, bool is_current, M
   state.outdated_map_time = is_current ? MonotonicTime::min() : time;
 }
 
-void RelayTable::record_ping(const Destination& relay, MonotonicTime time) {
+void RelayTable::record_ping(const Destination& relay, NodeId target, MonotonicTime time) {
   ServerState& state = servers_[relay];
-  if (state.unanswered_ping_time <= time - kStateLifetime) state.unanswered_ping_time = time;
+  if (state.unanswered_ping_time <= time - durations::kServiceBound)
+    state.unanswered_ping_time = time;
+  state.pinged_target = target;
   if (relay.server_id.get_node_id()) return;
   monitor_connections_[relay.address] =
       std::make_unique<MonitorConnection>(transport_, monitor_use_counts_, relay);
   record_relayed_send();
 }
 
-void RelayTable::record_ping_reply(const Destination& relay, NodeId target, bool has_reached_target,
-                                   MonotonicTime time) {
+void RelayTable::record_ping_reply(const Destination& relay, MonotonicTime time) {
   ServerState& state = servers_[relay];
   state.last_reply_time = time;
   state.unanswered_ping_time = MonotonicTime::min();
-  if (!has_reached_target || !health_.is_unreachable(target)) return;
-  relays_.insert_or_assign(target, relay);
+}
+
+bool RelayTable::add_relay(NodeId target, const Destination& server, MonotonicTime send_time,
+                           MonotonicTime time) {
+  const Relay* const relay = find_relay(target);
+  if (health_.get_last_reply_time(target) > send_time ||
+      (relay != nullptr && (relay->server == server || relay->found_time > send_time))) {
+    return false;
+  }
+  relays_.insert_or_assign(target, Relay{server, ++last_relay_id_, time});
   record_relayed_send();
+  return true;
 }
 
-const Destination* RelayTable::find_relay(NodeId target) {
+const RelayTable::Relay* RelayTable::find_relay(NodeId target) {
   if (relays_.empty()) return nullptr;
-  if (!health_.is_unreachable(target)) relays_.erase(target);
   const auto entry = relays_.find(target);
-  return entry == relays_.end() ? nullptr : &entry->second;
+  if (entry == relays_.end()) return nullptr;
+  if (health_.get_last_reply_time(target) <= entry->second.found_time) return &entry->second;
+  relays_.erase(entry);
+  return nullptr;
 }
 
-void RelayTable::remove_relay(NodeId target, const Destination& relay) {
+void RelayTable::remove_relay(NodeId target, uint32_t relay_id) {
   const auto entry = relays_.find(target);
-  if (entry != relays_.end() && entry->second == relay) relays_.erase(entry);
+  if (entry != relays_.end() && entry->second.id == relay_id) relays_.erase(entry);
+}
+
+MonotonicTime RelayTable::get_next_ping_time(NodeId target) const {
+  if (next_ping_times_.empty()) return MonotonicTime::min();
+  const auto entry = next_ping_times_.find(target);
+  return entry == next_ping_times_.end() ? MonotonicTime::min() : entry->second;
 }
 
 void RelayTable::record_relayed_send() {
-  idle_timer_.start(kStateLifetime, [this] {
+  idle_timer_.start(durations::kServiceBound, [this] {
     relays_.clear();
     monitor_connections_.clear();
   });

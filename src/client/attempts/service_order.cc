@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "client/attempts/durations.h"
 #include "common/event_counter.h"
 
 namespace reckon {
 namespace {
 
-constexpr Duration kMinOutageDuration = 2s;
 // The counts of a closed loop differ by less than this constant plus a tenth.
 constexpr int64_t kCountTolerance = 4;
 
@@ -22,7 +22,7 @@ int compare_rates(ServiceOrder::Counts first, ServiceOrder::Counts last) {
 }  // namespace
 
 void ServiceOrder::record_reply(MonotonicTime time) {
-  if (last_reply_time_ < time - kMinOutageDuration) service_start_time_ = time;
+  if (last_reply_time_ < time - durations::kOutage) service_start_time_ = time;
   last_reply_time_ = time;
   ++counts_.reply_count;
 }
@@ -39,7 +39,7 @@ void ServiceOrder::record_grant(Counts initial_counts, MonotonicTime start_time,
                                        compare_rates(overload_->final_counts, counts_) != 0
                                  : time - std::max(start_time, service_start_time_) > timeout / 2 &&
                                        compare_rates(initial_counts, counts_) > 0;
-  if (!is_overloaded || last_reply_time_ < time - kMinOutageDuration) return;
+  if (!is_overloaded || last_reply_time_ < time - durations::kOutage) return;
   RECKON_COUNT_EVENT("client_window_serves_newest_first");
   overload_ = {time + timeout, counts_};
 }

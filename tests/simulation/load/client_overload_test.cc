@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/open_loop_load.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -60,9 +59,6 @@ TEST_F(ClientOverloadTest, ClientsThatStartAtOnceHaveNoFailure) {
 TEST_F(ClientOverloadTest, ClientsThatAreCutOffForFiveSecondsHaveNoFailure) {
   ClusterOptions options = make_options(12);
   options.network.retransmit_timeout = 4s;
-  // Unlike in an overload, each client polls throughout the outage, as often as it starts
-  // operations.
-  max_sends_per_success = 1.35;
   ASSERT_NO_FATAL_FAILURE(start_cluster(options, 300));
   load->run_at_rate(600, 20s);
   for (const SimulatedClient& client : cluster->get_clients()) {
@@ -74,7 +70,6 @@ TEST_F(ClientOverloadTest, ClientsThatAreCutOffForFiveSecondsHaveNoFailure) {
   load->finish_operations();
   EXPECT_EQ(load->summarize_interval(0s, 45s).failure_count, 0);
   EXPECT_TRUE(load->summarize_interval(35s, 45s).meets_steady_slo());
-  expect_known_bug("SVC-5", [&] { EXPECT_LE(load->get_sends_per_success(), 1.2); });
 }
 
 // The shared core can send and receive 1,000 operations a second, or make 130 handshakes.

@@ -857,8 +857,13 @@ TEST_F(ServiceDelay, ReadableStalledDiskIsCopiedWhileTheDiskOfOtherPgsHangs) {
   ASSERT_LE(finish_puts(), 5000);
   FrameHolds holds(cluster->get_network());
   stall_disks(ids, holds);
+  // The pages of the hung disk enter the window first, whichever pg peers first.
+  FrameHold& readable_copies =
+      holds.hold_messages<CopyRequest>({.destination = &cluster->get_node(ids[0])});
   for (int index = 0; index < kKeyCount; ++index) start_put(*client, fmt::to_string(index));
-  cluster->run_for(30s);
+  cluster->run_for(4s);
+  holds.release_frames(readable_copies);
+  cluster->run_for(26s);
   for (const NodeId id : ids) ASSERT_FALSE(cluster->get_latest_map()->get_liveness(id).is_up);
   const auto count_uncopied_pgs = [&] {
     return std::ranges::count_if(readable_pgs, [&](PgId pg) {

@@ -72,6 +72,15 @@ TEST_F(AttemptBudgetTest, AnswerWithoutQueueDelayShortensTheFloorIntervalForTwoS
   EXPECT_EQ(count_sends(2s), 4);
 }
 
+TEST_F(AttemptBudgetTest, CreditIsSuspendedWhileNothingIsAnswered) {
+  record_successes(5, 0, /*has_low_queue_delay=*/true);
+  budget_.record_send(1, process_.get_time());
+  simulation_.run_for(durations::kMinPollInterval);
+  EXPECT_EQ(spend_budget(), AttemptBudget::kMaxUnansweredCount - 1);
+  budget_.record_answer();
+  EXPECT_EQ(spend_budget(), 2);
+}
+
 TEST_F(AttemptBudgetTest, UsefulSendsDrainABacklogAtAnExponentialRate) {
   std::vector<AttemptBudget::Waiter> waiters(1000);
   size_t send_count = 0;
@@ -82,7 +91,7 @@ TEST_F(AttemptBudgetTest, UsefulSendsDrainABacklogAtAnExponentialRate) {
       process_.start_timer(10ms, [this] { budget_.record_useful_send(1); });
     });
   }
-  simulation_.run_for(AttemptBudget::kFloorInterval + 5ms);
+  simulation_.run_for(durations::kStep + 5ms);
   EXPECT_EQ(send_count, 1);
   simulation_.run_for(100ms);
   EXPECT_EQ(send_count, waiters.size());

@@ -222,7 +222,7 @@ TEST_F(MutationTest, DestroyedClientReportsNothing) {
 TEST_F(MutationTest, NodeIsTheNextRelayOnceAMonitorHasFailed) {
   const ClusterMap& map = *history.get_map();
   const MonotonicTime time = process.get_time();
-  const RelayTable::Query query{time - RelayTable::kMonitorDelay, 100ms, get_members().front()};
+  const RelayTable::Query query{time - durations::kOutage, 100ms, get_members().front()};
   const Destination monitor = context.relays.select_server(map, query, time);
   ASSERT_FALSE(monitor.server_id.get_node_id());
   context.relays.record_poll_reply(monitor, /*is_current=*/true, time);

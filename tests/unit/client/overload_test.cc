@@ -153,7 +153,7 @@ TEST_F(SilentNodesTest, PutsThatWaitForTheWindowProceedOnceTheAttemptAheadIsOver
   set_node_up(failed_node, false);
   ASSERT_TRUE(context.data_window.has_waiters(RequestKind::Mutation));
   expect_puts_succeed();
-  EXPECT_LT((process.get_time() - start_time) / 1ms, (AttemptWindow::kMaxTimeout + 100ms) / 1ms);
+  EXPECT_LT((process.get_time() - start_time) / 1ms, (durations::kMaxTimeout + 100ms) / 1ms);
 }
 
 }  // namespace
