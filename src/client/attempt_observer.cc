@@ -54,8 +54,7 @@ Medium AttemptObserver::find_medium(const NodeInfo& node) const {
   const DatagramPath& datagrams = context_.datagrams;
   // After a refused datagram, a mutation could no longer correct the time in its request id.
   const bool allows_datagram =
-      history_.allows_datagrams &&
-      datagrams.is_usable(session_.get_map(), node.id, history_.kind, time_) &&
+      history_.allows_datagrams && datagrams.is_usable(node.id, history_.kind, time_) &&
       (history_.kind == RequestKind::Read || session_.map_tracker.is_cluster_time_recent(time_)) &&
       (datagrams.has_received_reply() ||
        std::ranges::none_of(history_.attempts, &Attempt::is_datagram));

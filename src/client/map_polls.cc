@@ -67,7 +67,7 @@ void MapTracker::poll_node(Poll poll) {
   const NodeId node = *poll.server.server_id.get_node_id();
   const ClusterMap* const map = routing_map_ ? routing_map_->get_map().get() : nullptr;
   if (map == nullptr || map->find_node(node) == nullptr ||
-      !context_.datagrams.is_usable_for_poll(*map, node, time) ||
+      !context_.datagrams.is_usable_for_poll(node, time) ||
       context_.messenger.get_transport().is_connected(poll.server, Channel::Data)) {
     return poll_on_connection(std::move(poll));
   }

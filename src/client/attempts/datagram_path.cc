@@ -1,7 +1,6 @@
 #include "client/attempts/datagram_path.h"
 
 #include "common/event_counter.h"
-#include "map/feature_level.h"
 
 namespace reckon {
 namespace {
@@ -18,9 +17,8 @@ DatagramPath::DatagramPath(Scheduler& scheduler, Messenger& messenger, NodeHealt
   if (max_rate > 0) client_.emplace(scheduler, messenger);
 }
 
-bool DatagramPath::is_usable(const ClusterMap& map, NodeId node, RequestKind kind,
-                             MonotonicTime time) const {
-  if (!client_ || !client_->has_ticket(time) || map.get_feature_level() < kRelease03FeatureLevel) {
+bool DatagramPath::is_usable(NodeId node, RequestKind kind, MonotonicTime time) const {
+  if (!client_ || !client_->has_ticket(time)) {
     return false;
   }
   if (!client_->has_received_reply() && is_blocked_) return false;
@@ -32,9 +30,8 @@ bool DatagramPath::is_usable(const ClusterMap& map, NodeId node, RequestKind kin
          (state.second != get_second(time) || state.send_count < max_rate_);
 }
 
-bool DatagramPath::is_usable_for_poll(const ClusterMap& map, NodeId node,
-                                      MonotonicTime time) const {
-  return is_usable(map, node, RequestKind::Read, time) && client_->is_ticket_accepted() &&
+bool DatagramPath::is_usable_for_poll(NodeId node, MonotonicTime time) const {
+  return is_usable(node, RequestKind::Read, time) && client_->is_ticket_accepted() &&
          !(first_send_time_ && health_.is_overtaken(*first_send_time_));
 }
 
@@ -67,7 +64,7 @@ void DatagramPath::renew_ticket(const Destination& server, MonotonicTime time) {
 
 void DatagramPath::prepare_datagrams(const ClusterMap& map, NodeId node, ClusterTime cluster_time,
                                      MonotonicTime time) {
-  if (!client_ || map.get_feature_level() < kRelease03FeatureLevel) return;
+  if (!client_) return;
   if (client_->is_ticket_due(time))
     return client_->request_ticket({node, map.find_node(node)->address});
   if (client_->is_ticket_accepted() || time < next_ping_time_ || !client_->has_ticket(time)) {

@@ -20,9 +20,9 @@ class DatagramPath {
   DatagramPath(Scheduler& scheduler, Messenger& messenger, NodeHealth& health, uint16_t max_rate);
 
   // Returns whether the next small request of `kind` to `node` can be a datagram.
-  bool is_usable(const ClusterMap& map, NodeId node, RequestKind kind, MonotonicTime time) const;
+  bool is_usable(NodeId node, RequestKind kind, MonotonicTime time) const;
   // The same for a map poll, which has no further attempt of its own on a connection.
-  bool is_usable_for_poll(const ClusterMap& map, NodeId node, MonotonicTime time) const;
+  bool is_usable_for_poll(NodeId node, MonotonicTime time) const;
   bool has_received_reply() const { return client_ && client_->has_received_reply(); }
   // Returns whether `node` was sent a datagram since its last reply on a connection.
   bool was_used_last(NodeId node) const {
