@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from . import costs, flap, operation_cost, overload, stalls
+from . import costs, flap, operation_cost, overload, stalls, zone
 from .options import Options, Report
 
 
@@ -78,6 +78,8 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("fault", choices=["kill", "pause"])
     parser.add_argument("--leader", dest="includes_leader", action="store_true",
                         help="the monitor leader fails together with the node")
+    add_scenario("zone", zone.measure_zone_failure, duration_s=60).add_argument(
+        "fault", choices=["kill", "pause"])
     add_scenario("election", stalls.measure_election).add_argument(
         "fault", choices=["kill", "pause"])
     add_scenario("rolling-restart", stalls.measure_rolling_restart)

@@ -67,7 +67,8 @@ class CheckedLoad:
         return [offset for offset, second in enumerate(self.report["series"][WARM_UP_S:])
                 if not second["meets_steady_slo"]]
 
-    def list_longest_stalls(self) -> list[int]:
-        """Returns the longest latency of each minute, in ms. Requires wait_and_check()."""
+    def list_longest_stalls(self, period_s: int = 60) -> list[int]:
+        """Returns the longest latency of each period, in ms. Requires wait_and_check()."""
         stalls = [second["longest_stall_ms"] for second in self.report["series"][WARM_UP_S:]]
-        return [round(max(stalls[start:start + 60])) for start in range(0, len(stalls), 60)]
+        return [round(max(stalls[start:start + period_s]))
+                for start in range(0, len(stalls), period_s)]

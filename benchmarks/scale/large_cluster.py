@@ -35,9 +35,10 @@ class LargeCluster(RoutedCluster):
     Monitors, clients and nodes run on disjoint cores, as they would on separate machines.
     """
 
-    def __init__(self, options: Options) -> None:
+    def __init__(self, options: Options, zone_count: int = 0) -> None:
         super().__init__(options.directory, MONITOR_COUNT, options.node_count)
         self.options = options
+        self.zone_count = zone_count
         self.faulty_rack: list[Daemon] = self.nodes[::options.rack_count]
         cores = sorted(os.sched_getaffinity(0))
         node_core_count = options.node_core_count or len(cores) * 13 // 16
@@ -73,9 +74,14 @@ class LargeCluster(RoutedCluster):
     def get_rack(self, node: Daemon) -> str:
         return f"rack{node.id % self.options.rack_count}"
 
+    def get_zone(self, daemon: Daemon) -> str:
+        index = daemon.id % self.options.rack_count if daemon.role == "node" else daemon.id
+        return f"zone{index % self.zone_count}"
+
     def get_extra_arguments(self, daemon: Daemon) -> list[str]:
         return [
             f"--metrics-listen={self.get_address(daemon, METRICS_PORT_OFFSET)}",
+            *([f"--zone={self.get_zone(daemon)}"] if self.zone_count else []),
             *(f"--set={override}" for override in self.options.overrides
               if override.startswith("monitor.") == (daemon.role == "monitor")),
         ]
@@ -100,9 +106,9 @@ class LargeCluster(RoutedCluster):
 
 
 @contextmanager
-def start_cluster(options: Options) -> Iterator[LargeCluster]:
+def start_cluster(options: Options, zone_count: int = 0) -> Iterator[LargeCluster]:
     """Yields a healthy cluster. Its directory remains only after an exception."""
-    with LargeCluster(options) as cluster:
+    with LargeCluster(options, zone_count) as cluster:
         cluster.create()
         yield cluster
         cluster.kill_daemons(cluster.daemons)
