@@ -128,15 +128,25 @@ Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path
   return reader;
 }
 
-void StreamReader::request_chunks(size_t reserved_count) {
+uint64_t StreamReader::get_read_ahead_size() const {
+  uint64_t size = 0;
+  for (const ChunkRead& chunk : chunks_in_flight_) size += chunk.request.range.length;
+  return size;
+}
+
+void StreamReader::request_chunks(uint64_t held_size) {
+  const size_t reserved_count = held_size > 0 ? 1 : 0;
   while (unrequested_size_ > 0 && chunks_in_flight_.size() + reserved_count < window_.get_size()) {
     while (extent_offset_ >= manifest_.extents[extent_index_].size_bytes) {
       extent_offset_ -= manifest_.extents[extent_index_++].size_bytes;
     }
     const Extent& extent = manifest_.extents[extent_index_];
     const uint64_t chunk_offset = extent_offset_ % extent.chunk_size;
-    const uint64_t length = std::min(
-        {extent.chunk_size - chunk_offset, extent.size_bytes - extent_offset_, unrequested_size_});
+    const uint64_t length =
+        std::min({extent.chunk_size - chunk_offset, extent.size_bytes - extent_offset_,
+                  unrequested_size_, max_piece_size_});
+    const uint64_t buffered_size = held_size + get_read_ahead_size();
+    if (buffered_size > 0 && buffered_size + length > max_buffered_size_) return;
     const UploadKeys keys{hash_object_name(path_.key), manifest_.upload_id};
     ReadRequest request{.key = keys.make_chunk_key(extent.id, extent_offset_ / extent.chunk_size),
                         .range = {chunk_offset, length}};
@@ -166,16 +176,16 @@ Task<Result<Bytes>> StreamReader::read() {
     if (repeated) chunk = std::move(repeated);
   }
   if (chunk && chunk->data.size() == length) {
-    request_chunks(1);
+    request_chunks(length);
     co_return std::move(chunk->data);
   }
   status_ = tl::unexpected(chunk ? co_await diagnose_missing_chunk() : chunk.error());
   co_return forward_error(status_);
 }
 
-Task<Result<Bytes>> StreamReader::read_at(uint64_t position) {
+void StreamReader::seek(uint64_t position) {
   position = std::min(position, range_size_);
-  if (manifest_.extents.empty()) {
+  if (is_inline()) {
     inline_data_ = inline_range_.slice(position);
   } else {
     chunks_in_flight_.clear();
@@ -185,6 +195,10 @@ Task<Result<Bytes>> StreamReader::read_at(uint64_t position) {
     extent_offset_ = range_offset_ + position;
     unrequested_size_ = range_size_ - position;
   }
+}
+
+Task<Result<Bytes>> StreamReader::read_at(uint64_t position) {
+  seek(position);
   co_return co_await read();
 }
 

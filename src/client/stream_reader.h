@@ -19,9 +19,24 @@ class StreamReader {
   const ObjectStat& get_stat() const { return stat_; }
   uint64_t get_range_size() const { return range_size_; }
 
+  // Returns whether open() has read the whole range.
+  bool is_inline() const { return manifest_.extents.empty(); }
+
+  // Limits the total size of the piece that read() has last returned and the later ones that are
+  // requested, and the size of each piece of a large object.
+  void limit_read_ahead(uint64_t total_size, uint64_t piece_size) {
+    max_buffered_size_ = total_size;
+    max_piece_size_ = piece_size;
+  }
+  // Of the pieces that are requested and have not been returned.
+  uint64_t get_read_ahead_size() const;
+
+  // Continues from `position` in the range, and discards the pieces that were read ahead. The
+  // version stays the one that was opened.
+  void seek(uint64_t position);
   // Returns the next bytes of the range, or none at its end.
   Task<Result<Bytes>> read();
-  // The same, from `position` in the range on. The version stays the one that was opened.
+  // The same after seek().
   Task<Result<Bytes>> read_at(uint64_t position);
 
  private:
@@ -33,8 +48,8 @@ class StreamReader {
   StreamReader(RequestRouter& router, ObjectPath path, Duration timeout)
       : router_(&router), path_(std::move(path)), timeout_(timeout) {}
 
-  // Fills the window, except for `reserved_count` chunks.
-  void request_chunks(size_t reserved_count);
+  // Fills the window, of which the caller holds a piece of `held_size` bytes, or none.
+  void request_chunks(uint64_t held_size);
   Task<Error> diagnose_missing_chunk();
 
   RequestRouter* router_;
@@ -52,6 +67,8 @@ class StreamReader {
   size_t extent_index_ = 0;
   uint64_t extent_offset_ = 0;
   uint64_t unrequested_size_ = 0;
+  uint64_t max_buffered_size_ = UINT64_MAX;
+  uint64_t max_piece_size_ = kMaxInlineSize;
   ChunkWindow window_{router_->get_context(), timeout_};
   std::vector<ChunkRead> chunks_in_flight_;
   Result<void> status_;

@@ -64,8 +64,13 @@ void FairBudget::reduce_charge(size_t id, uint64_t amount) {
   if (entry->second == 0) charges_.erase(entry);
 }
 
-Reservation::~Reservation() {
-  if (amount_ > 0) budget_->remove_charge(account_, amount_);
+Reservation::~Reservation() { shrink_to(0); }
+
+void Reservation::shrink_to(uint64_t amount) {
+  if (amount <= budget_->max_uncounted_amount_) amount = 0;
+  if (amount >= amount_) return;
+  budget_->remove_charge(account_, amount_ - amount);
+  amount_ = amount;
 }
 
 S3Result<void> Reservation::grow_to(uint64_t amount) {

@@ -11,8 +11,11 @@
 
 namespace reckon::gateway {
 
-// The most that one streamed transfer buffers: the client's window of chunks and two more pieces.
+// The most that an upload buffers: the client's window of chunks and two more pieces.
 inline constexpr uint64_t kStreamMemorySize = 10 * kMiB;
+
+// Smaller transfers are free, so large ones cannot starve them. The connection limit bounds them.
+inline constexpr uint64_t kMaxUncountedMemorySize = 64 * kKiB;
 
 // Identifies who is charged for a reservation, by hashes of names.
 struct Account {
@@ -32,6 +35,8 @@ class FairBudget {
   FairBudget(std::string_view setting_name, uint64_t limit, uint64_t max_uncounted_amount = 0)
       : setting_name_(setting_name), limit_(limit), max_uncounted_amount_(max_uncounted_amount) {}
 
+  // Requires that nothing is reserved, and that no other thread uses this object yet.
+  void set_limit(uint64_t limit) { limit_ = limit; }
   uint64_t get_used_amount() const;
 
  private:
@@ -45,7 +50,7 @@ class FairBudget {
   uint64_t get_charge(size_t id) const;
 
   const std::string_view setting_name_;
-  const uint64_t limit_;
+  uint64_t limit_;
   const uint64_t max_uncounted_amount_;
   mutable std::mutex mutex_;
   uint64_t used_amount_ = 0;
@@ -67,6 +72,8 @@ class Reservation {
 
   // Fails with SlowDown if `amount` would exceed the account's share.
   S3Result<void> grow_to(uint64_t amount);
+  void shrink_to(uint64_t amount);
+  uint64_t get_amount() const { return amount_; }
 
  private:
   friend class SharedUse;

@@ -21,15 +21,16 @@ std::string make_gateway_name(const GatewayOptions& options, uint64_t nonce) {
   return location.substr(0, kMaxLabelSize - suffix.size()) + suffix;
 }
 
-// Idle HTTP connections must leave descriptors for the connections to the cluster.
-GatewayOptions apply_descriptor_limit(GatewayOptions options) {
-  if (const size_t limit = get_process_connection_limit() / 2;
-      options.max_connection_count > limit) {
-    spdlog::warn("the descriptor limit lowers gateway.max_connection_count from {} to {}",
-                 options.max_connection_count, limit);
-    options.max_connection_count = limit;
-  }
-  return options;
+// HTTP connections must leave descriptors for the connections to the cluster, but at most half.
+uint32_t apply_descriptor_limit(const GatewayOptions& options, size_t node_count) {
+  // A thread has two connections to each node, and the cluster may double.
+  const size_t cluster_count = options.thread_count * (4 * node_count + kWorkerDescriptorCount);
+  const size_t total_count = get_process_connection_limit();
+  const size_t limit = total_count - std::min(cluster_count, total_count - total_count / 2);
+  if (options.max_connection_count <= limit) return options.max_connection_count;
+  spdlog::warn("the descriptor limit lowers gateway.max_connection_count from {} to {}",
+               options.max_connection_count, limit);
+  return limit;
 }
 
 class ThreadedGateway final : public Gateway, private net::Listener::Handler {
@@ -53,13 +54,18 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
 
   Result<void> start_serving() {
     RECKON_RETURN_IF_ERROR(certificates_.load_changed_files());
-    Result<FileDescriptor> socket =
-        net::open_listening_socket(options_.listen_address, options_.client_timeout);
+    // The kernel must not end a connection with a closed window before ClientSocket does.
+    Result<FileDescriptor> socket = net::open_listening_socket(
+        options_.listen_address,
+        ClientSocket::kMaxSavedTimeoutCount * std::min<Duration>(options_.client_timeout, 24h));
     RECKON_RETURN_IF_ERROR(socket);
     RECKON_RETURN_IF_ERROR(wait_for(poller_.connect_to_cluster()));
     poller_.start_polling();
     tasks_.spawn(reload_certificates());
 
+    shared_.options.max_connection_count =
+        apply_descriptor_limit(options_, client_.get_map()->get_nodes().size());
+    shared_.requests.set_limit(options_.max_connection_count);
     while (workers_.size() < options_.thread_count) {
       workers_.emplace_back(config_, shared_, certificates_);
     }
@@ -140,7 +146,7 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
 
 Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& loop, const ClientConfig& config,
                                                 const GatewayOptions& options) {
-  auto gateway = std::make_unique<ThreadedGateway>(loop, config, apply_descriptor_limit(options));
+  auto gateway = std::make_unique<ThreadedGateway>(loop, config, options);
   RECKON_RETURN_IF_ERROR(gateway->start_serving());
   return gateway;
 }

@@ -15,7 +15,7 @@ struct GatewayOptions {
   std::string domain;
 
   uint32_t thread_count = 1;
-  uint32_t max_connection_count = 10'000;
+  uint32_t max_connection_count = 20'000;
   // The limit for an idle connection, for a request's headers and for each 64 KiB of a body.
   Duration client_timeout = 60s;
   Duration cluster_timeout = 10s;

@@ -17,10 +17,16 @@ namespace reckon::gateway {
 
 // What all threads of a gateway share.
 struct SharedState {
-  const GatewayOptions options;
+  // Returns whether transfers have taken a quarter of the memory that the cache leaves them.
+  bool is_memory_scarce() const {
+    return memory.get_used_amount() >
+           options.cache_size_bytes + (options.memory_limit_bytes - options.cache_size_bytes) / 4;
+  }
+
+  // Constant once the workers have started.
+  GatewayOptions options;
   DirectoryCache directory;
-  // Small transfers are free, so large ones cannot starve them; `requests` bounds their total.
-  FairBudget memory{"gateway.memory_limit", options.memory_limit_bytes, 64 * kKiB};
+  FairBudget memory{"gateway.memory_limit", options.memory_limit_bytes, kMaxUncountedMemorySize};
   // Each request in progress holds a connection.
   FairBudget requests{"gateway.max_connection_count", options.max_connection_count};
   TransferCache transfers{options.cache_size_bytes};

@@ -4,7 +4,6 @@
 #include <netinet/in.h>
 #include <openssl/err.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "common/assertion.h"
@@ -17,6 +16,9 @@ namespace {
 
 constexpr uint64_t kMinSizePerTimeout = 64 * kKiB;
 constexpr Duration kMinPauseDuration = 10ms;
+constexpr Duration kOutputStallDuration = 1s;
+// Otherwise the kernel takes up to 4 MiB for each stalled reader.
+constexpr int kMaxUnsentSize = 128 * kKiB;
 
 tcp_info read_tcp_info(const FileDescriptor& socket) {
   tcp_info info{};
@@ -32,20 +34,14 @@ MonotonicTime get_tcp_event_time(const EventLoop& loop, const FileDescriptor& so
   return time - std::chrono::milliseconds(read_tcp_info(socket).*age_ms);
 }
 
-// `queue` is FIONREAD for the unread input, or TIOCOUTQ for the unacknowledged output.
-int get_queue_size(const FileDescriptor& socket, uint32_t queue) {
-  int size_bytes = 0;
-  ::ioctl(socket.get(), queue, &size_bytes);
-  return size_bytes;
-}
-
 }  // namespace
 
 Result<TlsContext> load_tls_context(const std::string& certificate_path,
                                     const std::string& private_key_path) {
   TlsContext context(SSL_CTX_new(TLS_server_method()));
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+  SSL_CTX_set_mode(context.get(),
+                   SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   SSL_CTX_set_read_ahead(context.get(), 1);
   // A client that only writes leaves a TLS 1.3 ticket unread. Its close then resets the connection,
   // which discards the end of its request.
@@ -73,6 +69,8 @@ ClientSocket::ClientSocket(EventLoop& loop, FileDescriptor socket, SSL_CTX* tls_
       empty_time_(get_tcp_event_time(loop_, socket_, &tcp_info::tcpi_last_data_sent)),
       timeout_(timeout),
       remaining_time_(timeout) {
+  ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize,
+               sizeof(kMaxUnsentSize));
   if (tls_context != nullptr) {
     tls_.reset(SSL_new(tls_context));
     SSL_set_fd(tls_.get(), socket_.get());
@@ -95,35 +93,52 @@ Task<Result<size_t>> ClientSocket::read_some(std::span<char> buffer) {
   }
 }
 
-Task<Result<void>> ClientSocket::write_all(std::string_view data) {
-  const bool has_several_records = tls_ && data.size() > SSL3_RT_MAX_PLAIN_LENGTH;
-  return has_several_records ? write_coalesced_records(data) : write_parts(data);
+ClientSocket::Output ClientSocket::create_output(const StallHandler* handler) const {
+  return {.handler = handler, .stall_time = total_wait_time_ + kOutputStallDuration};
+}
+
+Task<Result<void>> ClientSocket::write_output(Output& output) {
+  const bool has_several_records = tls_ && output.data.size() > SSL3_RT_MAX_PLAIN_LENGTH;
+  return has_several_records ? write_coalesced_records(output) : write_parts(output);
 }
 
 // OpenSSL alone sends each record as a packet of its own. An idle connection has no buffer.
-Task<Result<void>> ClientSocket::write_coalesced_records(std::string_view data) {
+Task<Result<void>> ClientSocket::write_coalesced_records(Output& output) {
   BIO* const buffer = BIO_new(BIO_f_buffer());
   BIO* const sink = BIO_new_socket(socket_.get(), BIO_NOCLOSE);
   RECKON_ASSERT(sink != nullptr && BIO_set_write_buffer_size(buffer, net::kMaxSendSize) == 1,
                 "OpenSSL cannot allocate a write buffer");
   SSL_set0_wbio(tls_.get(), BIO_push(buffer, sink));
-  Result<void> result = co_await write_parts(data);
+  Result<void> result = co_await write_parts(output);
   while (result && BIO_flush(buffer) != 1) {
-    result = co_await wait_for_event(BIO_should_retry(buffer) != 0 ? uint32_t{EPOLLOUT} : 0);
+    result =
+        co_await wait_for_output(output, BIO_should_retry(buffer) != 0 ? uint32_t{EPOLLOUT} : 0);
   }
   // Frees `buffer` and `sink`.
   SSL_set_wfd(tls_.get(), socket_.get());
   co_return result;
 }
 
-Task<Result<void>> ClientSocket::write_parts(std::string_view data) {
-  while (!data.empty()) {
-    const Progress progress = try_write(data);
-    data.remove_prefix(progress.size_bytes);
+Task<Result<void>> ClientSocket::write_parts(Output& output) {
+  while (!output.data.empty()) {
+    const Progress progress = try_write(output.data);
+    output.data.remove_prefix(progress.size_bytes);
+    output.written_size += progress.size_bytes;
     if (progress.size_bytes > 0) continue;
-    RECKON_CO_RETURN_IF_ERROR(co_await wait_for_event(progress.awaited_event));
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_for_output(output, progress.awaited_event));
   }
   co_return {};
+}
+
+Task<Result<void>> ClientSocket::wait_for_output(Output& output, uint32_t event) {
+  if (output.handler != nullptr && total_wait_time_ >= output.stall_time &&
+      output.handler->should_release_data()) {
+    // OpenSSL needs the data of its unfinished record again.
+    output.data = output.copy = output.data.substr(0, SSL3_RT_MAX_PLAIN_LENGTH);
+    std::exchange(output.handler, nullptr)->release_data(output.written_size + output.data.size());
+  }
+  // EPOLLOUT needs half of the unsent data to leave, but any space shows the client's progress.
+  return wait_for_event(event, kOutputStallDuration);
 }
 
 void ClientSocket::close_output() {
@@ -161,7 +176,7 @@ std::optional<MonotonicTime> ClientSocket::find_delayed_arrival_time() const {
 }
 
 bool ClientSocket::has_unread_input() const {
-  return (tls_ && SSL_has_pending(tls_.get()) != 0) || get_queue_size(socket_, FIONREAD) > 0;
+  return (tls_ && SSL_has_pending(tls_.get()) != 0) || net::count_unread_bytes(socket_) > 0;
 }
 
 void ClientSocket::detect_empty_input() {
@@ -230,7 +245,14 @@ ClientSocket::Progress ClientSocket::try_write(std::string_view data) {
 ClientSocket::Progress ClientSocket::record_progress(ssize_t result, uint32_t event) {
   if (result > 0) {
     size_since_restart_ += result;
-    if (size_since_restart_ >= kMinSizePerTimeout) restart_timeout();
+    if (event == EPOLLOUT) {
+      const auto count = static_cast<int64_t>(size_since_restart_ / kMinSizePerTimeout);
+      size_since_restart_ %= kMinSizePerTimeout;
+      remaining_time_ =
+          std::min(remaining_time_ + count * timeout_, kMaxSavedTimeoutCount * timeout_);
+    } else if (size_since_restart_ >= kMinSizePerTimeout) {
+      restart_timeout();
+    }
     return {.size_bytes = static_cast<size_t>(result)};
   }
   if (!tls_) return {.awaited_event = result < 0 && errno == EAGAIN ? event : 0};
@@ -242,26 +264,20 @@ ClientSocket::Progress ClientSocket::record_progress(ssize_t result, uint32_t ev
   return {};
 }
 
-Task<Result<void>> ClientSocket::wait_for_event(uint32_t event) {
+Task<Result<void>> ClientSocket::wait_for_event(uint32_t event, Duration max_wait_time) {
   if (event == 0) co_return make_error(ErrorCode::ConnectionLost, "the connection has ended");
   ready_events_ &= ~event;
   const Future<bool> is_ready;
   awaited_event_ = event;
   on_wait_done_ = is_ready.get_callback();
   Timer timer(loop_);
-  timer.start(remaining_time_, [this] { std::exchange(on_wait_done_, nullptr)(false); });
+  timer.start(std::min(remaining_time_, max_wait_time),
+              [this] { std::exchange(on_wait_done_, nullptr)(false); });
   const MonotonicTime start_time = loop_.get_time();
-  const int output_size = event == EPOLLOUT ? get_queue_size(socket_, TIOCOUTQ) : 0;
   const bool has_event = co_await is_ready;
   const Duration wait_time = loop_.get_time() - start_time;
   total_wait_time_ += wait_time;
-  if (!has_event) {
-    // EPOLLOUT needs a third of the send buffer to be free, which a slow client takes longer for.
-    size_since_restart_ += std::max(0, output_size - get_queue_size(socket_, TIOCOUTQ));
-    if (size_since_restart_ >= kMinSizePerTimeout) {
-      restart_timeout();
-      co_return {};
-    }
+  if (!has_event && remaining_time_ <= max_wait_time) {
     RECKON_COUNT_EVENT("http_client_timeout");
     co_return make_error(ErrorCode::Timeout, "the client transferred less than {} bytes in {} ms",
                          kMinSizePerTimeout, timeout_ / 1ms);

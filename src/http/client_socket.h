@@ -20,9 +20,33 @@ Result<TlsContext> load_tls_context(const std::string& certificate_path,
 // SIGPIPE.
 //
 // A call fails with Timeout once the socket has waited for `timeout` in total without transferring
-// 64 KiB, so a client cannot hold a connection by sending single bytes.
+// 64 KiB, so a client cannot hold a connection by sending single bytes. Output saves up unused
+// time, because a reader with a large buffer opens its window rarely.
 class ClientSocket {
  public:
+  // With the default timeout, 15 minutes: a reader at 8 KiB/s empties a buffer of 6 MiB in 13.
+  static constexpr int kMaxSavedTimeoutCount = 15;
+
+  // Lets a write that the client keeps waiting give up its data.
+  struct StallHandler {
+    std::function<bool()> should_release_data;
+    // The write no longer uses its data, and ends after `size_bytes` in total.
+    std::function<void(size_t size_bytes)> release_data;
+  };
+
+  // The state of one or more consecutive writes of parts of one buffer.
+  struct Output {
+    // The part that has not been written.
+    std::string_view data;
+    // Null once it has released the data.
+    const StallHandler* handler = nullptr;
+    size_t written_size = 0;
+    // The value of `total_wait_time_` from which the write counts as stalled.
+    Duration stall_time{};
+    // Holds `data` after its release.
+    std::string copy;
+  };
+
   // `tls_context` is null for plain TCP. `poll_clock` makes get_min_arrival_time() precise.
   ClientSocket(EventLoop& loop, FileDescriptor socket, SSL_CTX* tls_context, Duration timeout,
                const PollClock* poll_clock = nullptr);
@@ -31,7 +55,10 @@ class ClientSocket {
 
   // Reads at least one byte. Fails with ConnectionLost at the end of the stream.
   Task<Result<size_t>> read_some(std::span<char> buffer);
-  Task<Result<void>> write_all(std::string_view data);
+  // `handler` may be null.
+  Output create_output(const StallHandler* handler) const;
+  // Writes all of `output.data`, unless its handler releases it.
+  Task<Result<void>> write_output(Output& output);
   void close_output();
   // Ends the stream in both directions. Another task may call it.
   void abort_connection();
@@ -64,12 +91,14 @@ class ClientSocket {
     uint32_t awaited_event = 0;
   };
 
-  Task<Result<void>> write_parts(std::string_view data);
-  Task<Result<void>> write_coalesced_records(std::string_view data);
+  Task<Result<void>> write_parts(Output& output);
+  Task<Result<void>> write_coalesced_records(Output& output);
+  Task<Result<void>> wait_for_output(Output& output, uint32_t event);
   Progress try_read(std::span<char> buffer);
   Progress try_write(std::string_view data);
   Progress record_progress(ssize_t result, uint32_t event);
-  Task<Result<void>> wait_for_event(uint32_t event);
+  // Also succeeds, without the event, after `max_wait_time`.
+  Task<Result<void>> wait_for_event(uint32_t event, Duration max_wait_time = Duration::max());
   void handle_events(uint32_t events);
   void detect_empty_input();
   // No input was unread at `time`.

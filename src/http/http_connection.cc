@@ -266,29 +266,47 @@ Task<HttpResult<void>> HttpConnection::write_response(HttpResponse response) {
   output += response.text;
   body_bytes_ += response.text.size();
   for (uint64_t size = 0; size < response.stream_size;) {
-    const HttpResult<Bytes> piece = co_await response.stream->read_piece();
+    HttpResult<Bytes> piece = co_await response.stream->read_piece();
     if (!piece) is_reusable_ = false;
     RECKON_CO_RETURN_IF_ERROR(piece);
-    size += piece->size();
-    body_bytes_ += piece->size();
+    std::optional<size_t> sent_size = piece->size();
     if (response.stream_size <= kMaxCoalescedSize) {
       output += piece->view();
-    } else if (!co_await write_data(std::exchange(output, {})) ||
-               !co_await write_data(piece->view())) {
-      co_return {};
+    } else {
+      if (!co_await write_data(std::exchange(output, {}))) co_return {};
+      sent_size = co_await write_piece(std::move(*piece), *response.stream);
+      if (!sent_size) co_return {};
     }
+    size += *sent_size;
+    body_bytes_ += *sent_size;
   }
   co_await write_data(output);
   co_return {};
 }
 
-Task<bool> HttpConnection::write_data(std::string_view data) {
+Task<std::optional<size_t>> HttpConnection::write_piece(Bytes piece, ByteSource& source) {
+  size_t size = piece.size();
+  const ClientSocket::StallHandler handler{[&] { return source.should_release_buffers(); },
+                                           [&](size_t kept_size) {
+                                             piece = {};
+                                             source.release_buffers(size - kept_size);
+                                             size = kept_size;
+                                           }};
+  const bool is_sent = co_await write_data(piece.view(), &handler);
+  co_return is_sent ? std::optional(size) : std::nullopt;
+}
+
+Task<bool> HttpConnection::write_data(std::string_view data,
+                                      const ClientSocket::StallHandler* handler) {
+  ClientSocket::Output output = socket_.create_output(handler);
   Result<void> result;
-  while (result && !data.empty()) {
-    const std::string_view step = transfer_gate_ ? data.substr(0, kMaxGatedSize) : data;
-    if (transfer_gate_ && step.size() >= kMinGatedSize) co_await transfer_gate_(step.size());
-    result = co_await socket_.write_all(step);
-    data.remove_prefix(step.size());
+  while (result && !data.empty() && output.handler == handler) {
+    output.data = transfer_gate_ ? data.substr(0, kMaxGatedSize) : data;
+    data.remove_prefix(output.data.size());
+    if (transfer_gate_ && output.data.size() >= kMinGatedSize) {
+      co_await transfer_gate_(output.data.size());
+    }
+    result = co_await socket_.write_output(output);
   }
   // After a reset, the requests that have arrived are still executed: ffmpeg pipelines its last
   // uploads and exits without reading the responses.

@@ -54,7 +54,10 @@ class HttpConnection final : public ByteSource {
   void check_request_end();
   Task<void> finish_started_response(const HttpResponse& response);
   // Returns whether the data was sent.
-  Task<bool> write_data(std::string_view data);
+  Task<bool> write_data(std::string_view data, const ClientSocket::StallHandler* handler = nullptr);
+  // Returns how much of `piece` was sent, or nothing after a failure. `source`
+  // has returned it, and gets the remainder back if the client stalls.
+  Task<std::optional<size_t>> write_piece(Bytes piece, ByteSource& source);
 
   ClientSocket& socket_;
   const uint64_t id_;

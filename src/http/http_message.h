@@ -44,6 +44,11 @@ class ByteSource {
   virtual Task<HttpResult<Bytes>> read_piece() = 0;
   // Asks the source to buffer at most `size_bytes` for each further piece.
   virtual void limit_piece_size(uint64_t /*size_bytes*/) {}
+
+  // For a consumer that has stalled. Returns whether release_buffers() is worth its cost.
+  virtual bool should_release_buffers() const { return false; }
+  // The consumer has dropped the last piece. The next one starts with its last `unread_size` bytes.
+  virtual void release_buffers(size_t /*unread_size*/) {}
 };
 
 // Without percent-encoding. Dot segments in `path` are ordinary text.

@@ -411,6 +411,5 @@ def test_shared_objects_count_toward_the_share_of_their_reader(cluster):
         for index in range(10):
             headers = {"Range": "bytes=1-"} if index >= 5 else {}
             head = format_head(gateway, "GET", f"/default/{index % 5}", headers)
-            response = stack.enter_context(start_download(gateway, head))
-        assert response.status == 503
-        assert gateway.read_metric("gateway_reserved_bytes") <= 48 * MIB
+            assert stack.enter_context(start_download(gateway, head)).status in (200, 206)
+            assert gateway.read_metric("gateway_reserved_bytes") <= 48 * MIB

@@ -156,7 +156,11 @@ def test_stalled_transfers_of_one_user_block_no_other_user(cluster, method, oper
             stack.enter_context(connect_to(gateway)).sendall(
                 f"{method} {url} HTTP/1.1\r\nHost: {gateway.address}\r\n{ending}".encode())
         refusals = f'requests_total{{operation="{method.title()}Object",status="503"}}'
-        wait_until(lambda: gateway.read_metric(refusals), "the slow user to exhaust its share")
+        if method == "GET" and limit.startswith("memory"):
+            # A download is never refused for memory.
+            wait_until(lambda: gateway.read_metric("gateway_download_buffers_released"), "a stall")
+        else:
+            wait_until(lambda: gateway.read_metric(refusals), "the slow user to exhaust its share")
         assert s3.get_object(Bucket="default", Key="object")["Body"].read() == content
         s3.put_object(Bucket="default", Key="other", Body=content)
         wait_until(is_connection_accepted, "a new connection to replace a refused one")

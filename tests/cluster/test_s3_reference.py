@@ -31,7 +31,7 @@ PAST, FUTURE = (datetime(year, 1, 1, tzinfo=timezone.utc) for year in (2000, 210
 HEADERS = {"CacheControl": "max-age=1", "ContentDisposition": "inline", "ContentEncoding": "br",
            "ContentLanguage": "en", "ContentType": "video/mp2t", "Expires": FUTURE}
 SETTINGS = {**HEADERS, "Metadata": {"team": "video"}, "Tagging": "live=1", "ACL": "public-read",
-            "StorageClass": "STANDARD"}
+            "StorageClass": "STANDARD_IA", "WebsiteRedirectLocation": "/next"}
 CONDITIONS = {"IfMatch": ETAG, "IfNoneMatch": '"other"', "IfModifiedSince": PAST,
               "IfUnmodifiedSince": FUTURE}
 COPY_SOURCE = {"CopySource": "videos/a/clip", "ExpectedSourceBucketOwner": "owner",
@@ -45,10 +45,9 @@ ABSENT_RESPONSE_FIELDS = {
     "encryption": "SSE|ServerSideEncryption|BucketKeyEnabled",
     "versioning": r"DeleteMarker|^\w+\.(CopySource)?VersionId$|^GetBucketVersioning\.",
     "object lock, archives and replication": "ObjectLock|Restore|ArchiveStatus|ReplicationStatus",
-    "billing, web sites and accounts": "RequestCharged|WebsiteRedirectLocation|EmailAddress",
+    "billing and accounts": "RequestCharged|EmailAddress",
     "other checksum algorithms": "ChecksumSHA512|ChecksumXXHASH",
     "directory buckets": r"BucketArn|\.BucketLocation|^PutObject\.Size",
-    "S3 omits the class STANDARD too": r"^(Get|Head)Object\.StorageClass",
     "listings read no metadata": r"\.(Contents|Versions|Uploads)\.Checksum",
     "a manifest has no checksums of parts": r"ObjectParts\.Parts\.Checksum",
     "only for metadata of other clients": "MissingMeta",

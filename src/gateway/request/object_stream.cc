@@ -1,7 +1,7 @@
 #include "gateway/request/object_stream.h"
 
-#include "client/stream_reader.h"
 #include "common/event_counter.h"
+#include "gateway/request/object_source.h"
 
 namespace reckon::gateway {
 namespace {
@@ -11,56 +11,18 @@ constexpr int kMaxJoinCount = 2;
 // No key has this name. As one client, the shared objects get at most 9/16 of the memory.
 constexpr std::string_view kSharingUserName = "(shared objects)";
 
-class SharedSource final : public ByteSource {
- public:
-  SharedSource(SharedObjectPointer object, const Account& account)
-      : object_(std::move(object)), use_(object_->reservation, account) {}
-
-  Task<HttpResult<Bytes>> read_piece() override {
-    co_return piece_index_ < object_->pieces.size() ? object_->pieces[piece_index_++] : Bytes();
-  }
-
- private:
-  SharedObjectPointer object_;
-  SharedUse use_;
-  size_t piece_index_ = 0;
-};
-
-class ClusterSource final : public ByteSource {
- public:
-  ClusterSource(StreamReader reader, uint64_t skipped_size, Reservation reservation)
-      : reader_(std::move(reader)),
-        skipped_size_(skipped_size),
-        reservation_(std::move(reservation)) {}
-
-  Task<HttpResult<Bytes>> read_piece() override {
-    while (true) {
-      const Result<Bytes> piece = co_await reader_.read();
-      if (!piece) co_return tl::unexpected(S3Error(piece.error()));
-      if (piece->empty() || piece->size() > skipped_size_) {
-        co_return piece->slice(std::exchange(skipped_size_, 0));
-      }
-      skipped_size_ -= piece->size();
-    }
-  }
-
- private:
-  StreamReader reader_;
-  uint64_t skipped_size_;
-  Reservation reservation_;
-};
-
-ObjectStream make_shared_stream(const S3Request& request, const SharedObjectPointer& object) {
-  return {object->stat, std::make_unique<SharedSource>(object, request.account)};
+ObjectStream make_shared_stream(const S3Request& request, const ObjectPath& path,
+                                const SharedObjectPointer& object) {
+  return {object->stat, std::make_unique<ObjectSource>(request, path, object)};
 }
 
-S3Result<ObjectStream> make_cluster_stream(const S3Request& request, StreamReader reader,
-                                           uint64_t skipped_size) {
-  Reservation reservation = request.create_memory_reservation();
-  RECKON_RETURN_IF_ERROR(reservation.grow_to(std::min(reader.get_range_size(), kStreamMemorySize)));
+// `range` ends where that of `reader` does, and begins no earlier.
+ObjectStream make_cluster_stream(const S3Request& request, const ObjectPath& path,
+                                 StreamReader reader, RequestedRange range) {
   ObjectStream stream{.stat = reader.get_stat()};
+  const auto [offset, length] = range.resolve(stream.stat.size_bytes);
   stream.content =
-      std::make_unique<ClusterSource>(std::move(reader), skipped_size, std::move(reservation));
+      std::make_unique<ObjectSource>(request, path, std::move(reader), offset, offset + length);
   return stream;
 }
 
@@ -77,7 +39,7 @@ Task<S3Result<ObjectStream>> open_suffix(const S3Request& request, const ObjectP
     RECKON_CO_RETURN_IF_ERROR(reader);
     const uint64_t suffix_offset = range.resolve(reader->get_stat().size_bytes).offset;
     if (suffix_offset >= offset) {
-      co_return make_cluster_stream(request, std::move(*reader), suffix_offset - offset);
+      co_return make_cluster_stream(request, path, std::move(*reader), range);
     }
     offset = suffix_offset;
   }
@@ -90,7 +52,7 @@ Task<S3Result<ObjectStream>> open_range(const S3Request& request, const ObjectPa
   Result<StreamReader> reader =
       co_await StreamReader::open(request.router, path, {offset, length, services.get_timeout()});
   RECKON_CO_RETURN_IF_ERROR(reader);
-  co_return make_cluster_stream(request, std::move(*reader), 0);
+  co_return make_cluster_stream(request, path, std::move(*reader), range);
 }
 
 // Returns null, without reading, if the object is too large to hold in memory.
@@ -103,6 +65,7 @@ Task<Result<SharedObjectPointer>> load_object(const S3Request& request,
   // this one uses it.
   Reservation reservation(services.shared.memory, Account::create(kSharingUserName, "all"));
   if (size_bytes > services.shared.options.max_shared_size_bytes ||
+      (!reader->is_inline() && services.shared.is_memory_scarce()) ||
       !request.create_memory_reservation().grow_to(size_bytes) ||
       !reservation.grow_to(size_bytes)) {
     co_return nullptr;
@@ -125,8 +88,8 @@ Task<S3Result<ObjectStream>> run_transfer(const S3Request& request, const Object
   const Result<SharedObjectPointer> object = co_await load_object(request, reader);
   services.shared.transfers.finish_transfer(name, object.value_or(nullptr));
   RECKON_CO_RETURN_IF_ERROR(object);
-  if (*object) co_return make_shared_stream(request, *object);
-  co_return make_cluster_stream(request, std::move(*reader), 0);
+  if (*object) co_return make_shared_stream(request, path, *object);
+  co_return make_cluster_stream(request, path, std::move(*reader), {});
 }
 
 Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const ObjectPath& path) {
@@ -151,7 +114,7 @@ Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const O
     if (object->stat.version == stat->version &&
         object->stat.modified_time == stat->modified_time) {
       RECKON_COUNT_EVENT("gateway_transfer_shared");
-      co_return make_shared_stream(request, object);
+      co_return make_shared_stream(request, path, object);
     }
   }
   co_return co_await open_range(request, path, {});
@@ -168,7 +131,7 @@ Future<Result<ObjectStat>> stat_object(const S3Request& request, const ObjectPat
 
 Task<S3Result<ObjectStream>> open_object(const S3Request& request, const ObjectPath& path,
                                          RequestedRange range) {
-  if (!range.last && range.first.value_or(0) == 0) return open_whole_object(request, path);
+  if (!range.is_present()) return open_whole_object(request, path);
   return range.first ? open_range(request, path, range) : open_suffix(request, path, range);
 }
 

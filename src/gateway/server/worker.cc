@@ -24,7 +24,8 @@ size_t get_worker_descriptor_limit(const GatewayOptions& options) {
 }
 
 size_t get_pause_timer_count(const GatewayOptions& options) {
-  return std::min(PollClock::kMaxPauseTimerCount, get_worker_descriptor_limit(options) / 8);
+  const size_t limit = get_worker_descriptor_limit(options);
+  return limit > kWorkerDescriptorCount ? PollClock::kMaxPauseTimerCount : limit / 8;
 }
 
 size_t get_node_connection_limit(const GatewayOptions& options) {

@@ -10,6 +10,9 @@
 
 namespace reckon::gateway {
 
+// What a worker needs besides its HTTP connections and those to storage nodes.
+inline constexpr size_t kWorkerDescriptorCount = PollClock::kMaxPauseTimerCount + 16;
+
 // A thread that serves HTTP connections and runs a client on the same event loop, so that a request
 // never changes threads (journal/s3-gateway-threads.md). The public methods are for other threads.
 class Worker {

@@ -73,7 +73,8 @@ class TransferGateTest : public testing::Test {
         fmt::format("PUT / HTTP/1.1\r\nHost: s3\r\nContent-Length: {}\r\n\r\n{}", kBodySize, body);
     std::string buffer(kBodySize, '\0');
     for (int count = 0; count < 2; ++count) {
-      const Result<void> written = co_await socket.write_all(request);
+      ClientSocket::Output output{.data = request};
+      const Result<void> written = co_await socket.write_output(output);
       EXPECT_TRUE(written);
       std::string response;
       while (!response.ends_with('!')) {

@@ -1,0 +1,99 @@
+"""Downloads whose clients are slow, stall or close early."""
+
+import os
+import socket
+import ssl
+import time
+from contextlib import ExitStack
+from http.client import HTTPResponse, IncompleteRead
+
+import pytest
+
+from harness.gateway import Gateway
+from harness.processes import TIMEOUT_S, wait_until
+from test_s3_connections import KIB, create_certificate, start_download
+from test_s3_http import MIB, TARGET, format_head
+
+
+def count_node_read_bytes(cluster):
+    return sum(cluster.read_metric(node, 'object_bytes_total{operation="read"}')
+               for node in cluster.nodes)
+
+
+@pytest.mark.parametrize("size_bytes", [MIB, 5 * MIB, 40 * MIB])
+def test_stalled_downloads_give_up_their_memory_and_resume(cluster, size_bytes):
+    gateway = Gateway(cluster, "gateway.memory_limit=16MiB", "gateway.cache_size=0")
+    content = os.urandom(size_bytes)
+    for index in range(4):
+        cluster.put_object(str(index), content)
+    with ExitStack() as stack:
+        downloads = []
+        for index in range(200):
+            offset = [0, 1, 4097][index % 3]
+            headers = {"Range": f"bytes={offset}-"} if offset else {}
+            head = format_head(gateway, "GET", f"/default/{index % 4}", headers)
+            downloads.append((offset, stack.enter_context(start_download(gateway, head))))
+        assert {response.status for _, response in downloads} == {200, 206}
+        wait_until(lambda: gateway.read_metric("gateway_reserved_bytes") <= 4 * MIB, "the release")
+        assert gateway.send_signed_request("GET", "/default/0").content == content
+        for offset, response in downloads[:12] + downloads[-6:]:
+            assert response.read() == content[offset:]
+
+
+@pytest.mark.parametrize("has_other_user", [False, True])
+def test_tls_download_resumes_after_each_stall(cluster, tmp_path, has_other_user):
+    gateway = Gateway(cluster, *create_certificate(tmp_path, "-nodes"), "gateway.thread_count=1",
+                      certificate_path=tmp_path / "chain.pem")
+    content = os.urandom(40 * MIB)
+    cluster.put_object("object", content)
+    if has_other_user:
+        # With two users, a body is written in steps.
+        gateway.publish_bucket(cluster, "default")
+    context = ssl.create_default_context(cafile=tmp_path / "chain.pem")
+    with context.wrap_socket(socket.socket(), server_hostname="127.0.0.1") as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 * KIB)
+        connection.settimeout(TIMEOUT_S)
+        connection.connect(("127.0.0.1", gateway.port))
+        connection.sendall(format_head(gateway, "GET", TARGET, {}))
+        response = HTTPResponse(connection)
+        response.begin()
+        received = b""
+        for _ in range(3):
+            received += response.read(10 * MIB + 1234)
+            wait_until(lambda: not gateway.read_metric("gateway_reserved_bytes"), "the release")
+        assert received + response.read() == content
+    assert gateway.read_metric("gateway_download_buffers_released") >= 1
+
+
+def test_released_download_never_continues_with_another_version(cluster):
+    gateway = Gateway(cluster, "gateway.memory_limit=2MiB", "gateway.cache_size=0")
+    cluster.put_object("object", b"a" * MIB)
+    with start_download(gateway, format_head(gateway, "GET", TARGET, {})) as response:
+        wait_until(lambda: gateway.read_metric("gateway_download_buffers_released"), "the release")
+        cluster.put_object("object", b"b" * MIB)
+        with pytest.raises(IncompleteRead) as caught:
+            response.read()
+    assert set(caught.value.partial) == {ord("a")}
+
+
+@pytest.mark.parametrize("size_bytes", [16 * MIB, 64 * MIB])
+def test_closed_range_fetches_little_more_than_was_sent(cluster, gateway, size_bytes):
+    cluster.put_object("object", bytes(size_bytes))
+    head = format_head(gateway, "GET", TARGET, {"Range": "bytes=0-"})
+    with start_download(gateway, head) as response:
+        assert len(response.read(64 * KIB)) == 64 * KIB
+        time.sleep(0.2)
+    count_name = 'request_duration_seconds_count{operation="GetObject"}'
+    wait_until(lambda: gateway.read_metric(count_name), "the end of the request")
+    assert 64 * KIB <= count_node_read_bytes(cluster) <= 3 * MIB // 2
+
+
+def test_reader_may_pause_while_it_empties_its_buffer(cluster):
+    gateway = Gateway(cluster, "gateway.client_timeout=1s")
+    cluster.put_object("object", bytes(40 * MIB))
+    with start_download(gateway, format_head(gateway, "GET", TARGET, {})) as response:
+        size = len(response.read(MIB))
+        time.sleep(4)
+        assert size + len(response.read(MIB)) == 2 * MIB
+        assert not gateway.read_metric("http_client_timeout")
+        wait_until(lambda: gateway.read_metric("http_client_timeout"), "the timeout")
