@@ -1,0 +1,35 @@
+# The memory of slow downloads
+
+## Problem
+
+A streamed download reserved 10 MiB and requested 8 chunks at once. One address got `503 SlowDown` for its 110th download, and a range that was
+closed after 64 KiB had fetched 8 to 11 MiB. A slow reader of a shared object kept up to 32 MiB.
+
+## Design
+
+| Change | What it does by itself |
+|---|---|
+| The window is what the client takes in 500 ms, and at most doubles with each piece | Bounds the over-fetch, and the memory of a steady reader |
+| `TCP_NOTSENT_LOWAT` of 128 KiB | Without it the kernel takes 4 MiB from each stalled download, which then looks fast |
+| A write that has waited for 1 s returns its piece to the source | Frees a download that was fast and then stopped. It keeps one TLS record. |
+| A window that the budget refuses is halved, down to the uncounted 64 KiB | No refusal. The connection limit bounds those buffers. |
+| Output saves unused timeout, up to 15 minutes | A reader behind a large buffer opens its window rarely. `TCP_USER_TIMEOUT` on the listener had to rise too: the first version still reset such readers. |
+| The descriptor limit leaves the cluster what its size needs, not half | 10,000 requests of one address need 17,800 connections, because of the fair shares. |
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| Pieces of 64 KiB for every download | 16 requests for each MiB of a fast one |
+| Always release a stalled whole object | It could no longer finish after an overwrite, and the cache may hold the same bytes. It is released only while memory is scarce. |
+| Share `Range: bytes=0-`, as before | A player's probe of a 30 MiB file loaded all of it. |
+
+## Result
+
+`/usr/bin/python3 -m benchmarks.gateway.slow_downloads --objects 100`, with 8 KiB/s readers of 4 MiB objects and default settings. These are counts from
+one run each on a busy machine, so its times decide nothing.
+
+| Gateway | Slow downloads served | Fast downloads beside them | Peak resident memory |
+|---|---|---|---|
+| Release 0.4 | 313 of 5,000 | Refused | 793 MiB |
+| Now | 10,000 of 10,000 | Served | 1,652 MiB |
