@@ -27,6 +27,10 @@ One wrong guess: a single flag, "verified", for each slot. It cannot tell a slot
 shards, so an expansion that moved over m slots would have made a pg look unreadable. A slot is now **complete** if its holders
 together have every shard, and **verified** if it also has only one holder.
 
+The largest complete search has two writes, two activations, a move, a cold start and a damaged disk: 108 million states in
+9 minutes, with hash compaction. Two searches that add a delayed request found no violation but were stopped unfinished, at 492 million states
+with the damaged disk and 236 million without.
+
 ## Slot tables
 
 `protocol/slot_table.h` has the table and all its transitions.

@@ -507,7 +507,7 @@ end:
       shard = (IS(row, CODED) -> SHARD(VERSION(row), slot) : 0);
       step = VERIFY_HOLDER
     }
-  /* The holder's digest, without the shards that the primary names as extra, equals the members'. */
+  /* The holder's digest, less the shards that are named as garbage, equals the members'. */
   :: d_step {
       step == VERIFY_HOLDER && (!IS(row, CODED) || HAS(LISTING(shard), HOLDER)
 #if defined(WITHOUT_HASH_IN_DIGEST)
@@ -746,7 +746,11 @@ end:
       CURRENT_MEMBERS.rows[PEER] = LATEST_ROW
     }
 
-  :: d_step { other_change_count < OTHER_CHANGES -> other_change_count++; record = record + BIT(27) }
+  :: d_step {
+      other_change_count < OTHER_CHANGES ->
+      other_change_count++;
+      record = record + BIT(27)
+    }
   :: d_step {
       cold_start_count < COLD_STARTS && record != confirmed_record ->
       cold_start_count++;
