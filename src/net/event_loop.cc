@@ -45,8 +45,7 @@ EventLoop::EventLoop(size_t max_background_thread_count)
           ::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create")),
       random_generator_(create_random_generator()),
       wakeup_descriptor_(create_eventfd()),
-      background_threads_(max_background_thread_count),
-      computation_threads_(max_background_thread_count) {
+      background_threads_(max_background_thread_count) {
   // Edge triggering reports each expiry and each write, so neither descriptor needs a read.
   watch_descriptor(timer_descriptor_.get(), EPOLLIN | EPOLLET,
                    [this](uint32_t) { armed_deadline_ = MonotonicTime::max(); });
@@ -60,7 +59,6 @@ Result<void> EventLoop::run() {
   // A callback posted before stop() runs, even if the last poll preceded both calls.
   run_posted_callbacks();
   background_threads_.wait_until_idle();
-  computation_threads_.wait_until_idle();
   if (error_) return tl::unexpected(*error_);
   return {};
 }
@@ -245,26 +243,19 @@ void EventLoop::defer_output(Callback<> callback) {
 }
 
 void EventLoop::run_in_background(Callback<> work, Callback<> on_done) {
-  submit_work(background_threads_, std::move(work), std::move(on_done));
-}
-
-void EventLoop::run_computation(Callback<> work, Callback<> on_done) {
-  submit_work(computation_threads_, std::move(work), std::move(on_done));
-}
-
-void EventLoop::submit_work(net::ThreadPool& threads, Callback<> work, Callback<> on_done) {
-  threads.submit([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
-    work();
-    try {
-      // `work` is destroyed on the loop's thread, where its captures were created.
-      post([work = std::move(work), on_done = std::move(on_done)]() mutable {
-        work = nullptr;
-        on_done();
+  background_threads_.submit(
+      [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+        work();
+        try {
+          // `work` is destroyed on the loop's thread, where its captures were created.
+          post([work = std::move(work), on_done = std::move(on_done)]() mutable {
+            work = nullptr;
+            on_done();
+          });
+        } catch (const std::bad_alloc&) {
+          post_allocation_failure();
+        }
       });
-    } catch (const std::bad_alloc&) {
-      post_allocation_failure();
-    }
-  });
 }
 
 void EventLoop::stop_with_error(Error error) {

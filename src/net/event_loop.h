@@ -89,7 +89,6 @@ class EventLoop final : public PollingScheduler {
   void cancel_timer(TimerId id) override;
   void defer(Callback<> callback) override;
   void run_in_background(Callback<> work, Callback<> on_done) override;
-  void run_computation(Callback<> work, Callback<> on_done) override;
   void stop_with_error(Error error) override;
 
  private:
@@ -102,7 +101,6 @@ class EventLoop final : public PollingScheduler {
   void wait_for_events();
   bool spin_for_events(MonotonicTime deadline);
   void arm_timer_descriptor();
-  void submit_work(net::ThreadPool& threads, Callback<> work, Callback<> on_done);
 
   net::Poller poller_;
   bool is_normal_dispatch_limited_ = false;
@@ -125,7 +123,6 @@ class EventLoop final : public PollingScheduler {
 
   // Declared last, because their threads use the members above.
   net::ThreadPool background_threads_;
-  net::ThreadPool computation_threads_;
   net::IoThreadPool io_threads_{[this] { post_allocation_failure(); }};
 };
 

@@ -1,31 +1,19 @@
 #include "net/frame_codec.h"
 
 #include "common/result.h"
+#include "runtime/deferred_check.h"
 
 namespace reckon::net {
 namespace {
 
-// Returns the contiguous bytes at `offset` in the body of `frame`.
-std::string_view get_body_part(const Frame& frame, size_t offset) {
-  std::string_view part = frame.body.view();
+// Returns the part of the body of `frame` that contains `offset`, and the bytes from there on.
+std::pair<const Bytes*, std::string_view> find_body_part(const Frame& frame, size_t offset) {
+  const Bytes* part = &frame.body;
   for (const Bytes& next_part : frame.continuation) {
-    if (offset < part.size()) break;
-    offset -= std::exchange(part, next_part.view()).size();
+    if (offset < part->size()) break;
+    offset -= std::exchange(part, &next_part)->size();
   }
-  return part.substr(offset);
-}
-
-// Copies the encoding of `frame`, from `offset` to at most the end of a body part, into `output`.
-// Returns the count of bytes.
-size_t copy_encoding(const Frame& frame, size_t offset, std::span<char> output) {
-  const FrameHeader header{kWireVersion, frame.kind, frame.type.value,
-                           static_cast<uint32_t>(frame.get_body_size()), frame.call_id};
-  const size_t header_offset = std::min(offset, sizeof header);
-  const size_t header_size = std::string_view(reinterpret_cast<const char*>(&header), sizeof header)
-                                 .copy(output.data(), output.size(), header_offset);
-  output = output.subspan(header_size);
-  return header_size +
-         get_body_part(frame, offset - header_offset).copy(output.data(), output.size());
+  return {part, part->view().substr(offset)};
 }
 
 // Moves bytes from `input` to `buffer` at `offset`. Returns whether `buffer` is then full.
@@ -70,20 +58,40 @@ size_t FrameEncoder::get_front_size() const {
   return sizeof(FrameHeader) + frames_[front_index_].get_body_size() - front_offset_;
 }
 
+std::string_view FrameEncoder::check_body_piece(size_t offset, size_t max_size) {
+  const Frame& frame = frames_[front_index_];
+  const auto [part, remainder] = find_body_part(frame, offset);
+  const std::string_view piece = remainder.substr(0, max_size);
+  if (part != &frame.body && !run_deferred_check(*part, piece)) has_read_damaged_data_ = true;
+  return piece;
+}
+
+size_t FrameEncoder::copy_front_bytes(std::span<char> output) {
+  const Frame& frame = frames_[front_index_];
+  const FrameHeader header{kWireVersion, frame.kind, frame.type.value,
+                           static_cast<uint32_t>(frame.get_body_size()), frame.call_id};
+  const size_t header_offset = std::min(front_offset_, sizeof header);
+  const size_t header_size = std::string_view(reinterpret_cast<const char*>(&header), sizeof header)
+                                 .copy(output.data(), output.size(), header_offset);
+  output = output.subspan(header_size);
+  return header_size + check_body_piece(front_offset_ - header_offset, output.size())
+                           .copy(output.data(), output.size());
+}
+
 std::string_view FrameEncoder::read(std::span<char> buffer) {
   const size_t total_size = std::min(buffer.size(), queued_size_);
   queued_size_ -= total_size;
   if (front_offset_ >= sizeof(FrameHeader)) {
-    const auto part = get_body_part(frames_[front_index_], front_offset_ - sizeof(FrameHeader));
+    const size_t body_offset = front_offset_ - sizeof(FrameHeader);
     // Some of the frame stays queued, which keeps the result valid.
-    if (part.size() > total_size) {
+    if (find_body_part(frames_[front_index_], body_offset).second.size() > total_size) {
       front_offset_ += total_size;
-      return part.substr(0, total_size);
+      return check_body_piece(body_offset, total_size);
     }
   }
   for (std::span output = buffer.first(total_size); !output.empty();) {
     Frame& frame = frames_[front_index_];
-    const size_t size = copy_encoding(frame, front_offset_, output);
+    const size_t size = copy_front_bytes(output);
     output = output.subspan(size);
     front_offset_ += size;
     if (get_front_size() == 0) {

@@ -96,8 +96,12 @@ Result<void> FrameStream::write_frames(FrameEncoder& encoder) {
   ThreadBuffers& buffers = get_thread_buffers();
   for (size_t count = 0; count < kBatchSize / kMaxSendSize && encoder.get_queued_size() > 0;
        ++count) {
+    const std::string_view plaintext = encoder.read(buffers.sent_plaintext);
+    if (encoder.has_read_damaged_data()) {
+      return make_error(ErrorCode::Corrupt, "the data of a frame was damaged in memory");
+    }
     buffers.sent_ciphertext = unsent_ciphertext_;
-    session_.encrypt(encoder.read(buffers.sent_plaintext), buffers.sent_ciphertext);
+    session_.encrypt(plaintext, buffers.sent_ciphertext);
     RECKON_RETURN_IF_ERROR(write_ciphertext(buffers.sent_ciphertext));
     if (!unsent_ciphertext_.empty()) break;
   }

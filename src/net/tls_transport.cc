@@ -430,7 +430,9 @@ void TlsTransport::run_output() {
   for (const ConnectionId id : flush_queue_) {
     if (Connection* connection = connections_.find(id)) {
       connection->is_flush_scheduled = false;
-      if (connection->has_large_replies()) {
+      // The I/O threads have a fair queue of their own.
+      const bool is_offloaded = connection->stream.has_io_threads() && should_offload(*connection);
+      if (connection->has_large_replies() && !is_offloaded) {
         schedule_bulk_step(*connection);
       } else {
         flush_connection(*connection);

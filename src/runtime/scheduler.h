@@ -43,11 +43,6 @@ class Scheduler {
   // run concurrently and in any order.
   virtual void run_in_background(Callback<> work, Callback<> on_done) = 0;
 
-  // As above for `work` that never blocks, and that therefore does not wait for work that does.
-  virtual void run_computation(Callback<> work, Callback<> on_done) {
-    run_in_background(std::move(work), std::move(on_done));
-  }
-
   // Ends the process with `error`. The call returns, but no later callback runs and no later frame
   // is sent.
   virtual void stop_with_error(Error error) = 0;

@@ -28,7 +28,7 @@ class LocalStore final : public Store {
         replicas_(state_->replicas),
         log_(scheduler, *state_, log_end),
         logged_request_floor_(replicas_.get_request_floor()),
-        reader_(scheduler, *state_, log_),
+        reader_(*state_, log_),
         located_reader_(*state_, log_, reader_),
         key_scanner_(scheduler, state_->scanner, objects_),
         checkpointer_(scheduler, *state_, log_),

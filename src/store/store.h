@@ -254,7 +254,8 @@ class Store {
   // the same then holds for find_object().
   virtual bool is_lookup_cached(PgId pg, std::string_view key) = 0;
   // As read_object(), but a small object needs no index row. May also fail with Unavailable, after
-  // which prefetch_object() and read_object() give the answer.
+  // which prefetch_object() and read_object() give the answer. Large data that was verified when it
+  // was cached may have a DeferredCheck instead of being verified again.
   virtual void try_read_object(PgId pg, std::string_view key, ByteRange range,
                                Callback<Result<StoredObject>> on_done) = 0;
   // Calls `on_ready`, possibly inside this call, when find_object() will not wait for the disk.

@@ -85,7 +85,7 @@ Task<Result<bool>> DisputeService::restore_key(PgId pg, std::string key) {
   co_await context_.prefetch_object(pg, key);
   if (!context_.store.find_object(pg, key).is_disputed) co_return false;
   const Future<Result<StoredObject>> read;
-  host_.read_object(pg, key, {}, make_deferred_callback(context_.scheduler, read));
+  host_.read_verified_object(pg, key, {}, make_deferred_callback(context_.scheduler, read));
   Result<StoredObject> object = co_await read;
   RECKON_CO_RETURN_IF_ERROR(object);
   if (!std::exchange(object->info.is_disputed, false)) co_return false;

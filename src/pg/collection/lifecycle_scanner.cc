@@ -101,7 +101,8 @@ Task<std::optional<Lifetime>> LifecycleScanner::find_elapsed_lifetime(const Pool
                               &LifecycleAction::object_days);
   } else if (row.info.tag == kMultipartTag) {
     const Future<Result<StoredObject>> read;
-    host_.read_object(row.pg, row.key, {}, make_deferred_callback(context_.scheduler, read));
+    host_.read_verified_object(row.pg, row.key, {},
+                               make_deferred_callback(context_.scheduler, read));
     const StoredObject stored = (co_await read).value_or(StoredObject());
     if (const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored.data)) {
       day_count =

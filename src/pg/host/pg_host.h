@@ -6,6 +6,7 @@
 #include "pg/scrub/scrub_service.h"
 #include "pg/usage/usage_sampler.h"
 #include "protocol/list_messages.h"
+#include "runtime/deferred_check.h"
 
 namespace reckon {
 
@@ -28,8 +29,20 @@ class PgHost {
 
   // These check ownership under the current map and fail with the codes listed in ReplyHeader. They
   // wait briefly for a pg that is peering. `on_done` runs exactly once, possibly inside the call.
+  // The data of read_object() may have a DeferredCheck, so it must only be sent in a reply.
   void read_object(PgId id, std::string key, ByteRange range,
                    Callback<Result<StoredObject>> on_done);
+  void read_verified_object(PgId id, const std::string& key, ByteRange range,
+                            Callback<Result<StoredObject>> on_done) {
+    read_object(
+        id, key, range,
+        [this, id, key, range, on_done = std::move(on_done)](Result<StoredObject> object) mutable {
+          if (object && !run_deferred_check(object->data, object->data.view())) {
+            return read_after_barrier(id, key, range, std::move(on_done));
+          }
+          on_done(std::move(object));
+        });
+  }
   void mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done,
                      AccessCheck check_access = {});
   // Has no effect unless this node is the primary of a writable activation.

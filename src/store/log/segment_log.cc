@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxBatchSize = 8 * kMiB;
 // While batches average this size, they spend the PageCacheBudget.
 constexpr size_t kLargeBatchSize = 128 * kKiB;
+// While batches average this size, a write that waits for its file also requests the next one.
+constexpr size_t kStreamingBatchSize = 512 * kKiB;
 constexpr size_t kMaxSpareBufferCount = 4;
 constexpr Duration kSpareBufferLifetime = 2s;
 // The first write to a preallocated block also updates the file's metadata, which doubles the
@@ -265,8 +267,11 @@ Task<void> SegmentLog::write_next_batch() {
 
 Task<void> SegmentLog::write_batch(const Batch& batch) {
   const auto [segment, offset] = batch.position;
-  const bool is_half_full = offset >= segments_.reserve_segment(segment) / 2;
-  if (const SegmentNumber last = is_half_full ? segment + 1 : segment;
+  // Allocating a segment can take as long as filling one with large batches.
+  const bool is_creation_late =
+      segments_.find_file(segment) == nullptr && average_batch_size_ >= kStreamingBatchSize;
+  const bool needs_successor = is_creation_late || offset >= segments_.reserve_segment(segment) / 2;
+  if (const SegmentNumber last = needs_successor ? segment + 1 : segment;
       last > last_requested_file_) {
     last_requested_file_ = last;
     file_creator_.request_run();

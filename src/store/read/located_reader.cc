@@ -38,7 +38,9 @@ void LocatedReader::try_read_object(PgId pg, std::string_view key, ByteRange ran
                                     Callback<Result<StoredObject>> on_done) {
   const std::optional<RecordExtent> extent =
       state_.object_cache.has_object(pg, key) ? std::nullopt : find_small_record(pg, key);
-  if (!extent) return object_reader_.read_object(pg, key, range, std::move(on_done));
+  if (!extent) {
+    return object_reader_.read_object(pg, key, range, std::move(on_done), Verification::Deferrable);
+  }
 
   state_.page_cache_budget.record_read();
   auto handle_contents = [this, pg, key = std::string(key), range, position = extent->position,

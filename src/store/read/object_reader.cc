@@ -2,12 +2,13 @@
 
 #include "common/event_counter.h"
 #include "common/result.h"
+#include "runtime/deferred_check.h"
 
 namespace reckon {
 namespace {
 
-// Verifying less takes the loop no longer than a handoff to another thread.
-constexpr size_t kMinOffloadedVerificationSize = 256 * kKiB;
+// A frame does not copy such data, so its transport runs the check.
+constexpr size_t kMinDeferredSize = 128 * kKiB;
 
 ByteRange clamp_range(ByteRange range, uint64_t size) {
   const uint64_t length = std::min(range.length, size - std::min(range.offset, size));
@@ -29,7 +30,7 @@ ByteRange select_data_range(const ObjectInfo& info, ByteRange range, uint64_t da
 }
 
 void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
-                               Callback<Result<StoredObject>> on_done) {
+                               Callback<Result<StoredObject>> on_done, Verification verification) {
   state_.page_cache_budget.record_read();
   if (std::optional<StoredObject> object = state_.object_cache.find_object(pg, key)) {
     ++state_.statistics.object_cache_hit_count;
@@ -38,13 +39,15 @@ void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
     return on_done(std::move(*object));
   }
   if (!state_.object_cache.record_miss(pg, key)) {
-    return read_from_log(pg, key, range, ReadSource::PageCache, std::move(on_done));
+    return read_from_log(pg, key, range, ReadSource::PageCache, std::move(on_done), verification);
   }
-  read_from_log(pg, key, range, ReadSource::PageCache,
-                [this, pg, on_done = std::move(on_done)](Result<StoredObject> object) mutable {
-                  if (object) insert_into_cache(pg, *object);
-                  on_done(std::move(object));
-                });
+  read_from_log(
+      pg, key, range, ReadSource::PageCache,
+      [this, pg, on_done = std::move(on_done)](Result<StoredObject> object) mutable {
+        if (object) insert_into_cache(pg, *object);
+        on_done(std::move(object));
+      },
+      verification);
 }
 
 void ObjectReader::insert_into_cache(PgId pg, const StoredObject& object) {
@@ -55,7 +58,8 @@ void ObjectReader::insert_into_cache(PgId pg, const StoredObject& object) {
 }
 
 void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range, ReadSource source,
-                                 Callback<Result<StoredObject>> on_done) {
+                                 Callback<Result<StoredObject>> on_done,
+                                 Verification verification) {
   ObjectRow row = state_.objects.find_row(pg, key).value_or(ObjectRow());
   if (!row.info.exists()) return on_done(StoredObject{std::string(key), std::move(row.info)});
   if (row.info.is_disputed) state_.objects.mark_corrupt(pg, key);
@@ -74,10 +78,17 @@ void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
   range = select_data_range(row.info, range, location.data_size);
   const ByteRange blocks = expand_to_blocks(range, location.data_size);
   Read read{pg, std::string(key), row.info.sequence, location, range, blocks, std::move(on_done)};
+  if (*is_cache_damaged_ && is_cache_damaged_->exchange(false)) {
+    RECKON_COUNT_EVENT("store_cached_object_damaged");
+    state_.record_cache.erase_all_records();
+  }
   const Bytes* const record =
       is_cacheable(read, source) ? state_.record_cache.find_record(location.position) : nullptr;
   if (record == nullptr) return start_log_read(std::move(read), source);
-  start_cached_read(std::move(read), *record);
+  const bool is_deferred =
+      verification == Verification::Deferrable && range.length >= kMinDeferredSize;
+  if (!is_deferred || !try_deferred_read(read, *record))
+    start_cached_read(std::move(read), *record);
 }
 
 bool ObjectReader::is_cacheable(const Read& read, ReadSource source) {
@@ -104,21 +115,33 @@ void ObjectReader::start_log_read(Read read, ReadSource source) {
 void ObjectReader::start_cached_read(Read read, const Bytes& record) {
   const Bytes blocks =
       record.slice(read.location.header_size + read.blocks.offset, read.blocks.length);
-  auto finish = [this, read = std::move(read), record, blocks](std::string_view checksums) mutable {
-    if (auto object = decode_object(read, record, blocks, checksums)) {
-      ++state_.statistics.object_cache_hit_count;
-      return read.on_done(std::move(*object));
-    }
-    RECKON_COUNT_EVENT("store_cached_object_damaged");
-    state_.record_cache.erase_record(read.location.position);
-    start_log_read(std::move(read), ReadSource::PageCache);
-  };
-  if (blocks.size() < kMinOffloadedVerificationSize) return finish({});
-  const auto checksums =
-      std::make_shared<std::string>(get_block_checksums_size(blocks.size()), '\0');
-  scheduler_.run_computation(
-      [blocks, checksums] { compute_block_checksums(blocks.view(), checksums->data()); },
-      guard_.bind([checksums, finish = std::move(finish)]() mutable { finish(*checksums); }));
+  if (auto object = decode_object(read, record, blocks, {})) {
+    ++state_.statistics.object_cache_hit_count;
+    return read.on_done(std::move(*object));
+  }
+  RECKON_COUNT_EVENT("store_cached_object_damaged");
+  state_.record_cache.erase_record(read.location.position);
+  start_log_read(std::move(read), ReadSource::PageCache);
+}
+
+bool ObjectReader::try_deferred_read(Read& read, const Bytes& record) {
+  std::optional<StoredObject> object = decode_header(read, record);
+  if (!object) return false;
+  const Bytes data = record.slice(read.location.header_size);
+  object->data = attach_deferred_check(
+      data.slice(read.range.offset, read.range.length),
+      [header = record.view(), data = data.view(),
+       is_damaged = is_cache_damaged_](std::string_view piece) {
+        const ByteRange blocks = expand_to_blocks(
+            {static_cast<uint64_t>(piece.data() - data.data()), piece.size()}, data.size());
+        const bool is_intact = RecordCodec::verify_blocks(
+            header, blocks.offset, data.substr(blocks.offset, blocks.length));
+        if (!is_intact) *is_damaged = true;
+        return is_intact;
+      });
+  ++state_.statistics.object_cache_hit_count;
+  read.on_done(std::move(*object));
+  return true;
 }
 
 Task<void> ObjectReader::read_header_and_blocks(Read read, ReadSource source) {
@@ -133,18 +156,27 @@ Task<void> ObjectReader::read_header_and_blocks(Read read, ReadSource source) {
   finish_read(read, decode_object(read, header, blocks, find_precomputed_checksums(blocks)));
 }
 
-std::optional<StoredObject> ObjectReader::decode_object(const Read& read, const Bytes& header,
-                                                        const Bytes& blocks,
-                                                        std::string_view checksums) const {
+std::optional<StoredObject> ObjectReader::decode_header(const Read& read,
+                                                        const Bytes& header) const {
   auto decoded = state_.codec.decode_header(header, read.location.position);
   StoredObject* const object = decoded ? find_record_object(decoded->record) : nullptr;
   if (object == nullptr || decoded->location != read.location || object->key != read.key ||
-      object->info.sequence != read.sequence || blocks.size() != read.blocks.length ||
+      object->info.sequence != read.sequence) {
+    return std::nullopt;
+  }
+  return std::move(*object);
+}
+
+std::optional<StoredObject> ObjectReader::decode_object(const Read& read, const Bytes& header,
+                                                        const Bytes& blocks,
+                                                        std::string_view checksums) const {
+  std::optional<StoredObject> object = decode_header(read, header);
+  if (!object || blocks.size() != read.blocks.length ||
       !RecordCodec::verify_blocks(header.view(), read.blocks.offset, blocks.view(), checksums)) {
     return std::nullopt;
   }
   object->data = blocks.slice(read.range.offset - read.blocks.offset, read.range.length);
-  return std::move(*object);
+  return object;
 }
 
 void ObjectReader::finish_read(Read& read, std::optional<StoredObject> object) {

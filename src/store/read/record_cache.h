@@ -22,6 +22,7 @@ class RecordCache {
   // `capacity_bytes` of misses, so that records which would be evicted unused displace nothing.
   void record_miss(LogPosition position, std::string_view record);
   void erase_record(LogPosition position) { records_.erase_entry(position); }
+  void erase_all_records() { records_.erase_all_entries(); }
 
  private:
   // Evicts the least recently used entries while their sizes total more than `capacity_bytes`.

@@ -1,3 +1,4 @@
+#include "runtime/deferred_check.h"
 #include "unit/net/transport_fixture.h"
 
 namespace reckon {
@@ -235,6 +236,29 @@ TEST_F(TlsTransportTest, ClosesAConnectionAtAnyPointOfATransfer) {
     run_until([remaining_count = iteration_count]() mutable { return remaining_count-- == 0; });
     client.transport.close(connection);
     EXPECT_EQ(wait_for_disconnect(client).code, ErrorCode::ConnectionLost);
+  }
+}
+
+TEST_F(TlsTransportTest, FrameIsNeverCompletedIfAnyByteFailsItsDeferredCheck) {
+  const Bytes data = make_request(1, 500'000).body;
+  // Without threads, the loop sends the frame.
+  for (const size_t thread_count : {0, 3}) {
+    loop_.get_io_threads().set_max_thread_count(thread_count);
+    RecordingPeer& server = add_server();
+    RecordingPeer& client = add_client();
+    // The last offset is beyond the data.
+    for (const size_t offset : {0, 64'990, 200'000, 499'999, 500'000}) {
+      exchange_frames(client);
+      client.frames.clear();
+      Frame frame{.body = Bytes::copy_from("prefix")};
+      frame.continuation = {attach_deferred_check(data, [&data, offset](std::string_view piece) {
+        return offset - (piece.data() - data.data()) >= piece.size();
+      })};
+      server.transport.send(server.last_connection, frame);
+      run_until([&] { return !client.frames.empty() || !client.disconnects.empty(); });
+      EXPECT_EQ(client.frames.size(), offset == data.size() ? 1 : 0) << offset;
+      client.disconnects.clear();
+    }
   }
 }
 

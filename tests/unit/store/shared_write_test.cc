@@ -2,6 +2,7 @@
 
 #include "common/result.h"
 #include "runtime/buffer_pool.h"
+#include "runtime/deferred_check.h"
 #include "store/log/batch_buffer.h"
 #include "store/log/block_checksums.h"
 #include "unit/store/simulated_store_test.h"
@@ -88,6 +89,23 @@ TEST_F(SharedWriteTest, LargeCachedCopyThatWasDamagedInMemoryIsReadFromTheLogAga
   ASSERT_EQ(get_store().get_statistics().object_cache_hit_count, 1);
   EXPECT_TRUE(has_object(object));
   EXPECT_EQ(get_store().get_statistics().object_cache_hit_count, 1);
+}
+
+TEST_F(SharedWriteTest, DeferredCheckFindsDamageInTheCacheAndEvictsIt) {
+  const StoredObject object = put_object("key", 300'000);
+  sync_changes();
+  ASSERT_TRUE(has_object(object) && has_object(object));
+  const Bytes data = try_read_object(kTestPg, object.key, {5, 250'000})->data;
+  ASSERT_TRUE(data == object.data.slice(5, 250'000));
+  EXPECT_TRUE(run_deferred_check(data, data.view()));
+  for (const size_t offset : {0, 65'000, 249'999}) {
+    const_cast<char*>(data.data())[offset] ^= 1;
+    EXPECT_FALSE(run_deferred_check(data, data.view().substr(offset, 1)));
+    EXPECT_TRUE(run_deferred_check(data, data.view().substr(100'000, 65'000)));
+  }
+  EXPECT_TRUE(try_read_object(kTestPg, object.key) == object);
+  EXPECT_EQ(get_store().get_statistics().object_cache_hit_count, 1);
+  EXPECT_TRUE(get_store().list_corrupt_objects(10).empty());
 }
 
 TEST_F(SharedWriteTest, PrecomputedChecksumsApplyOnlyToTheirExactRange) {
