@@ -62,7 +62,7 @@ Result<LocalLayout> create_cluster(const fs::path& directory, const LocalCluster
 Result<std::string> select_zone(const LocalLayout& layout, const std::string& rack,
                                 const std::optional<std::string>& zone) {
   for (const LocalDaemon node : layout.list_daemons(Role::Node)) {
-    const std::string rack_zone = layout.get_zone(node);
+    std::string rack_zone = layout.get_zone(node);
     if (layout.node_racks[node.id] != rack || rack_zone.empty()) continue;
     if (zone.value_or(rack_zone) == rack_zone) return rack_zone;
     return make_error(ErrorCode::InvalidArgument, "rack {:?} is in zone {:?}, not in {:?}", rack,
