@@ -93,6 +93,22 @@ void start_flapping(SimulatedCluster& cluster, const FlapOptions& flap) {
   cluster.schedule_event(period, [&] { start_flapping(cluster, flap); });
 }
 
+// Drains a rack for the first half of each period.
+Task<void> repeat_drains(SimulatedCluster& cluster, Duration period) {
+  std::set<NodeId> node_ids;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (node.get_options().rack == "rack0") node_ids.insert(node.get_id());
+  }
+  while (true) {
+    for (const NodeAction action : {NodeAction::Drain, NodeAction::CancelDrain}) {
+      const Duration end_time = cluster.get_time() + period / 2;
+      const auto result = co_await cluster.call_admin(ChangeNodesRequest{action, node_ids});
+      RECKON_ASSERT(result, "{}", result.error().message);
+      co_await sleep_for(cluster.get_admin_process(), end_time - cluster.get_time());
+    }
+  }
+}
+
 // Gives the `index`th tenth of the nodes the slow steal, and the others the normal one. The next
 // tenth follows after each period if the set moves.
 void select_slow_nodes(SimulatedCluster& cluster, const FlapOptions& flap, uint32_t index) {
@@ -128,8 +144,12 @@ void run_flap(const FlapOptions& flap) {
   const unsigned end_second = flap.warmup_seconds + flap.duration_seconds;
   std::map<std::string, uint64_t> event_counts;
   std::vector<std::string> details;
+  TaskScope drain_task;
   for (unsigned second = 0; second < end_second; ++second) {
     if (second == flap.warmup_seconds) start_flapping(cluster, flap);
+    if (second == flap.warmup_seconds && flap.fault == "drain") {
+      drain_task.spawn(repeat_drains(cluster, flap.period_seconds * 1s));
+    }
     if (second == (flap.fault == "slow" ? 0 : flap.warmup_seconds) && flap.has_slow_nodes()) {
       select_slow_nodes(cluster, flap, /*index=*/0);
     }
@@ -159,10 +179,11 @@ int run_program(int argument_count, char** arguments) {
   app.option_defaults()->always_capture_default();
   FlapOptions flap;
   app.add_option("--seed", flap.seed);
-  app.add_option("--fault", flap.fault,
-                 "Pauses or kills a rack, pauses the monitor leader, or slows down a fixed or "
-                 "moving tenth of the nodes")
-      ->check(CLI::IsMember({"pause", "kill", "election", "slow", "moving-slow", "none"}));
+  app.add_option(
+         "--fault", flap.fault,
+         "Pauses, kills or drains a rack, pauses the monitor leader, or slows down a fixed or "
+         "moving tenth of the nodes")
+      ->check(CLI::IsMember({"pause", "kill", "drain", "election", "slow", "moving-slow", "none"}));
   app.add_option("--nodes", flap.node_count)->check(CLI::Range(4, 1000));
   app.add_option("--racks", flap.rack_count)->check(CLI::Range(4, 1000));
   app.add_option("--pgs", flap.pg_count)->check(CLI::PositiveNumber);
