@@ -29,9 +29,10 @@ struct FailureDetectorOptions {
   // has appeared for `mass_failure_delay`.
   size_t mass_failure_node_count = 8;
   Duration mass_failure_delay = 30ms;
-  // At most this many nodes of one rack return in each `return_interval`.
+  // At most this many nodes of one rack return in each `return_interval`. With 170 pgs per node,
+  // the PeeringPacer then lets their pgs peer at once.
   size_t max_returning_node_count = 8;
-  Duration return_interval = 100ms;
+  Duration return_interval = 250ms;
   // How long a report of a stalled disk, or reports from two racks, must persist.
   Duration corroborated_report_delay = 400ms;
   // How long reports from only one rack must persist.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/cluster_map.h"
 #include "pg/context/pg_options.h"
 #include "runtime/scheduler.h"
 
@@ -11,6 +12,12 @@ class PeeringPacer {
  public:
   PeeringPacer(Scheduler& scheduler, const PgOptions& options)
       : scheduler_(scheduler), options_(options) {}
+
+  // Call this with each map, before any pg starts to peer under it.
+  void advance_map(const MapPointer& map);
+  // Returns whether the recent epochs have moved so few pgs, in the whole cluster, that all may
+  // peer at once. Every node computes about the same result. See journal/handover.md.
+  bool allows_eager_peering() const { return allows_eager_peering_; }
 
   // Returns how long the next idle pg waits, at most `max_idle_peering_delay`. Each of `node_count`
   // nodes gets an equal share of the cluster's rate.
@@ -33,6 +40,11 @@ class PeeringPacer {
   Scheduler& scheduler_;
   const PgOptions& options_;
   MonotonicTime last_start_time_ = MonotonicTime::min();
+  MapPointer map_;
+  // A leaky bucket of `idle_peering_interval` for each moved pg, and the time of its last update.
+  std::chrono::duration<double> backlog_{};
+  MonotonicTime backlog_time_ = scheduler_.get_time();
+  bool allows_eager_peering_ = false;
 };
 
 }  // namespace reckon

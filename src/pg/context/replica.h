@@ -33,6 +33,9 @@ class Replica {
   }
   // Call it after each new pending entry.
   void record_append() { last_append_time_ = clock_->get_time(); }
+  bool has_appended_within(Duration duration) const {
+    return last_append_time_ && clock_->get_time() - *last_append_time_ < duration;
+  }
   // Returns a lower bound of the time since the committed write `sequence` began. Unlike
   // get_min_age(), it includes the time for which a failover kept the entry pending.
   Duration get_min_write_age(Sequence sequence) const;

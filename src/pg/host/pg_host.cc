@@ -46,6 +46,7 @@ void PgHost::advance_map(const MapPointer& map) {
   const bool is_consecutive =
       context_.map && map->get_epoch().value == context_.map->get_epoch().value + 1;
   context_.map = map;
+  context_.peering_pacer.advance_map(map);
 
   std::map<PgId, std::vector<Member>> changes;
   if (!is_consecutive) {

@@ -46,6 +46,10 @@ void Pg::handle_membership_change() {
 
 void Pg::start_work() {
   is_suspended_ = false;
+  if (should_peer_eagerly()) {
+    RECKON_COUNT_EVENT("pg_peered_eagerly");
+    expedite_peering();
+  }
   if (is_active()) {
     roles_.primary_activation_count += is_primary();
     announce_read_only_activation();
@@ -61,6 +65,19 @@ void Pg::start_work() {
   notify_waiters({});
 }
 
+// A joining primary knows nothing of recent writes, so the second member decides for it.
+bool Pg::should_peer_eagerly() {
+  const Replica& replica = membership_.get_replica();
+  if (!membership_.is_retained() || !context_.peering_pacer.allows_eager_peering() ||
+      !replica.has_appended_within(context_.options.eager_peering_write_age)) {
+    return false;
+  }
+  const std::vector<Member>& members = membership_.get_members();
+  return is_primary() ||
+         (members[1] == context_.self &&
+          std::ranges::count(replica.get_record().writable.members, members[0]) == 0);
+}
+
 void Pg::set_urgent() {
   if (is_suspended_ && !peering_.is_urgent()) roles_.suspended_pgs.push_front(id_);
   peering_.set_urgent(true);
@@ -72,6 +89,7 @@ void Pg::expedite_peering() {
 }
 
 void Pg::wait_for_change(Callback<Result<void>> on_done) {
+  RECKON_COUNT_EVENT("pg_request_waited_for_peering");
   if (waiters_.empty()) expedite_peering();
   waiters_.push_back(std::move(on_done));
   if (waiter_timer_.is_running()) return;

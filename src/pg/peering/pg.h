@@ -59,6 +59,7 @@ class Pg {
  private:
   void handle_membership_change();
   void start_work();
+  bool should_peer_eagerly();
   void set_urgent();
   void notify_waiters(const Result<void>& result);
   void send_sealed_notice(bool is_urgent);

@@ -53,6 +53,68 @@ TEST_F(DelayedPeering, SecondFailureEndsTheDelay) {
   EXPECT_TRUE(cluster.run_until([&] { return is_recorded({b, d, e}); }, 1s));
 }
 
+// 64 pgs on 8 nodes. The change of one node fits into the limit of eager peering, and that of three
+// does not. The other pgs peer after about 1 s each.
+class EagerPeering : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options{.node_count = 8, .rack_count = 8, .is_damping_enabled = false};
+    options.pool.pg_count = 64;
+    options.node.pg.idle_peering_interval = 40ms;
+    return options;
+  }
+
+  void write_all_pgs() {
+    std::set<PgId> pgs;
+    for (int index = 0; pgs.size() < 64; ++index) {
+      const std::string key = std::to_string(index);
+      if (!pgs.insert(cluster.locate_key(key)).second) continue;
+      Future<Result<Version>> version;
+      client.get_core().put("default", key, Bytes::copy_from("value"), {}, version.get_callback());
+      ASSERT_TRUE(cluster.wait_for(version));
+    }
+  }
+
+  // Returns the number of pgs that have not peered 100 ms after the change.
+  size_t change_nodes(NodeAction action, std::set<NodeId> node_ids) {
+    EXPECT_TRUE(
+        cluster.wait_for(cluster.call_admin(ChangeNodesRequest{action, std::move(node_ids)})));
+    cluster.run_for(100ms);
+    const MapPointer map = cluster.get_latest_map();
+    return std::ranges::count_if(list_all_pgs(*map), [&](PgId pg) {
+      return cluster.find_pg_record(pg)->writable.members !=
+             get_members(*map, compute_replica_set(*map, pg));
+    });
+  }
+
+  void SetUp() override {
+    cluster.start();
+    cluster.run_for(15s);
+  }
+
+  SimulatedCluster cluster{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)), make_options()};
+  SimulatedClient& client = cluster.add_client();
+};
+
+TEST_F(EagerPeering, PgsWithRecentWritesPeerAtOnceWhenANodeLeavesOrJoins) {
+  for (const NodeAction action : {NodeAction::Drain, NodeAction::CancelDrain}) {
+    write_all_pgs();
+    EXPECT_EQ(change_nodes(action, {NodeId{0}}), 0);
+    cluster.run_for(1s);
+  }
+}
+
+TEST_F(EagerPeering, PgsWithoutRecentWritesArePaced) {
+  write_all_pgs();
+  cluster.run_for(3s);
+  EXPECT_GT(change_nodes(NodeAction::Drain, {NodeId{0}}), 12);
+}
+
+TEST_F(EagerPeering, PgsOfALargeChangeArePaced) {
+  write_all_pgs();
+  EXPECT_GT(change_nodes(NodeAction::Drain, {NodeId{0}, NodeId{1}, NodeId{2}}), 12);
+}
+
 enum class FlapFault : uint8_t { Kill, Pause, Link };
 
 class RackFlap : public testing::TestWithParam<FlapFault> {

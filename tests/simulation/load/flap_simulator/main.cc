@@ -36,6 +36,7 @@ struct FlapOptions {
   unsigned duration_seconds = 20;
   unsigned purge_seconds = 600;
   unsigned idle_peering_ms = 1;
+  bool is_peering_lazy = false;
   bool prints_events = false;
 
   bool has_slow_nodes() const { return fault.ends_with("slow"); }
@@ -53,6 +54,7 @@ ClusterOptions make_cluster_options(const FlapOptions& flap) {
                          .store = kLoadStoreOptions};
   options.node.pg.purge_interval = flap.purge_seconds * 1s;
   options.node.pg.idle_peering_interval = flap.idle_peering_ms * 1ms;
+  if (flap.is_peering_lazy) options.node.pg.eager_peering_write_age = 0s;
   options.monitor.slow_nodes.max_percent = flap.max_slow_percent;
   SimulatedCpuOptions cpu = flap.cpu;
   cpu.max_steal_duration = flap.max_steal_ms * 1ms;
@@ -171,6 +173,7 @@ void run_flap(const FlapOptions& flap) {
             << load.summarize_interval(flap.warmup_seconds * 1s, end_second * 1s)
             << " marked_down=" << get_event_counts()["monitor_node_marked_down"]
             << " marked_slow=" << get_event_counts()["monitor_node_marked_slow"]
+            << " waited_for_peering=" << get_event_counts()["pg_request_waited_for_peering"]
             << " copied_pages=" << get_event_counts()["pg_page_copied"] << '\n';
 }
 
@@ -216,6 +219,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--duration", flap.duration_seconds, "Seconds")->check(CLI::PositiveNumber);
   app.add_option("--purge-interval", flap.purge_seconds, "Seconds")->check(CLI::PositiveNumber);
   app.add_option("--idle-peering-ms", flap.idle_peering_ms, "Between two idle pgs that peer");
+  app.add_flag("--lazy-peering", flap.is_peering_lazy, "No pg peers ahead of its next write");
   app.add_flag("--events", flap.prints_events, "Also prints the event counts of each second");
   CLI11_PARSE(app, argument_count, arguments);
   if (flap.has_slow_nodes() && !flap.has_machine_per_node) {

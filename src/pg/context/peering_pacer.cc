@@ -1,0 +1,52 @@
+#include "pg/context/peering_pacer.h"
+
+#include "map/find_by_id.h"
+#include "map/pg_layout.h"
+
+namespace reckon {
+namespace {
+
+// With the default `idle_peering_interval`, 1,500 pgs at once and 6,000 a second.
+constexpr std::chrono::duration<double> kMaxEagerBacklog = 1500ms;
+constexpr double kEagerRateFactor = 6;
+
+double get_serving_weight(const ClusterMap& map, NodeId id) {
+  const StrawNode* const node = find_by_id(map.get_straw_table().get_nodes(), id);
+  return node != nullptr && map.is_eligible(id, Eligibility::UpAndIn)
+             ? static_cast<double>(node->weight)
+             : 0;
+}
+
+double estimate_moved_replica_count(const ClusterMap& previous_map, const ClusterMap& map) {
+  double total_weight = 0;
+  double moved_weight = 0;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const double previous_weight = get_serving_weight(previous_map, node.id);
+    const double weight = get_serving_weight(map, node.id);
+    const bool has_restarted =
+        previous_map.get_liveness(node.id).boot_id != map.get_liveness(node.id).boot_id;
+    total_weight += std::max(previous_weight, weight);
+    moved_weight +=
+        has_restarted ? std::max(previous_weight, weight) : std::abs(weight - previous_weight);
+  }
+  if (moved_weight == 0) return 0;
+  double replica_count = 0;
+  for (const PoolInfo& pool : map.get_pools()) {
+    replica_count += static_cast<double>(get_pg_count(pool)) * pool.replica_count;
+  }
+  return replica_count * moved_weight / total_weight;
+}
+
+}  // namespace
+
+void PeeringPacer::advance_map(const MapPointer& map) {
+  const MapPointer previous_map = std::exchange(map_, map);
+  if (!previous_map) return;
+  const MonotonicTime now = scheduler_.get_time();
+  backlog_ -= std::min<decltype(backlog_)>(
+      backlog_, kEagerRateFactor * (now - std::exchange(backlog_time_, now)));
+  backlog_ += estimate_moved_replica_count(*previous_map, *map) * options_.idle_peering_interval;
+  allows_eager_peering_ = backlog_ <= kMaxEagerBacklog;
+}
+
+}  // namespace reckon
