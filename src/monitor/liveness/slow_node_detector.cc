@@ -120,10 +120,15 @@ void SlowNodeDetector::update_state(NodeId id, const Evidence& evidence, bool is
     state.mean_stalled_percent +=
         compute_mean_weight(elapsed) * (evidence.cpu->stalled_percent - state.mean_stalled_percent);
   }
-  const bool has_recovered =
-      is_slow && evidence.cpu && !evidence.is_degraded &&
-      state.mean_stalled_percent <= median_.stalled_percent + kRecoveryFactor * get_margin();
-  state.recovered_duration = has_recovered ? state.recovered_duration + elapsed : 0s;
+  if (!is_slow || !evidence.cpu || evidence.is_degraded) {
+    state.recovered_duration = 0s;
+  } else if (state.mean_stalled_percent <=
+             median_.stalled_percent + kRecoveryFactor * get_margin()) {
+    state.recovered_duration += elapsed;
+  } else {
+    // With noisy reports, no healthy node would be below the limit for a whole period.
+    state.recovered_duration = std::max<Duration>(state.recovered_duration - elapsed, 0s);
+  }
   state.eligible_duration = is_slow ? 0s : state.eligible_duration + elapsed;
 }
 

@@ -36,7 +36,7 @@ class SlowNodeDetector {
   struct NodeState {
     // Since the node last became eligible for replica sets, or 0 while it is not.
     Duration eligible_duration{};
-    // For how long a slow node has shown no symptom.
+    // The time in which a slow node has shown no symptom, less the time in which it had stalls.
     Duration recovered_duration{};
     // A slower moving mean of CpuReport::stalled_percent.
     double mean_stalled_percent = 0;

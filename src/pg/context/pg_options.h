@@ -20,8 +20,8 @@ struct PgOptions {
   // mean time between two such pgs in the whole cluster, and the longest delay of one.
   Duration idle_peering_interval = 1ms;
   Duration max_idle_peering_delay = 5s;
-  // After a small change of the map, a pg with a write in this period peers at once instead, so
-  // that its next write does not wait.
+  // After a small, planned change of the map, a pg with a write in this period peers at once
+  // instead, so that its next write does not wait.
   Duration eager_peering_write_age = 2s;
   // In one loop iteration, a node moves at most this many pgs to the next epoch, or starts their
   // peering. The next slice follows after the interval.

@@ -65,7 +65,8 @@ void Pg::start_work() {
   notify_waiters({});
 }
 
-// A joining primary knows nothing of recent writes, so the second member decides for it.
+// Only in a planned change, in which every former member still runs. A joining primary knows
+// nothing of recent writes, so the second member decides for it.
 bool Pg::should_peer_eagerly() {
   const Replica& replica = membership_.get_replica();
   if (!membership_.is_retained() || !context_.peering_pacer.allows_eager_peering() ||
@@ -73,9 +74,16 @@ bool Pg::should_peer_eagerly() {
     return false;
   }
   const std::vector<Member>& members = membership_.get_members();
+  const std::vector<Member>& former_members = replica.get_record().writable.members;
+  const auto is_running = [this](const Member& member) {
+    const NodeLiveness liveness = context_.map->get_liveness(member.node_id);
+    return liveness.is_up && liveness.boot_id == member.boot_id;
+  };
+  if (members.size() != former_members.size() || !std::ranges::all_of(former_members, is_running)) {
+    return false;
+  }
   return is_primary() ||
-         (members[1] == context_.self &&
-          std::ranges::count(replica.get_record().writable.members, members[0]) == 0);
+         (members[1] == context_.self && std::ranges::count(former_members, members[0]) == 0);
 }
 
 void Pg::set_urgent() {

@@ -102,6 +102,17 @@ TEST_F(SlowNodeTest, PeriodDoublesWithEachRecurrenceAndSurvivesAnElection) {
   EXPECT_NEAR(measure_slow_period() / 1.0s, 31, 1.5);
 }
 
+TEST_F(SlowNodeTest, OccasionalStallsOnlyDelayTheReturn) {
+  mark_slow(0);
+  for (int round = 0; round < 10 && is_slow(kNode); ++round) {
+    set_stalled_percent(0, 20);
+    simulation_.run_for(3s);
+    set_stalled_percent(0, 2);
+    simulation_.run_for(10s);
+  }
+  EXPECT_FALSE(is_slow(kNode));
+}
+
 TEST_F(SlowNodeTest, ReportedNodeStaysSlowWhileItsDiskIsSlow) {
   get_node(kNode).report.latencies.write_latency = 80ms;
   nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
