@@ -55,6 +55,20 @@ def test_scrub_repairs_objects_that_no_client_reads(start_cluster):
     check_objects(cluster, contents)
 
 
+def test_get_of_a_large_object_never_returns_a_corrupt_copy(start_cluster):
+    cluster = start_cluster(node_count=3)
+    contents = put_objects(cluster, [600_000] * 4)
+    corrupt_content(cluster, cluster.nodes, contents.pop("key-3"))
+    # Each node has the only intact copy of one object.
+    for node, content in zip(cluster.nodes, contents.values()):
+        corrupt_content(cluster, [other for other in cluster.nodes if other != node], content)
+
+    check_objects(cluster, contents)
+    failure = cluster.run_cli("get", "default/key-3", "-", "--timeout=60s",
+                              expected_exit_code=ExitCode.ERROR)
+    assert b"corrupt" in failure.stderr and not failure.stdout
+
+
 @pytest.mark.parametrize("part", ["header", "data"])
 def test_object_that_is_corrupt_everywhere_is_reported_and_loses_no_other(start_cluster, part):
     cluster = start_cluster(node_count=3)

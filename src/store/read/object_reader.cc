@@ -75,7 +75,13 @@ void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
   }
 
   const RecordLocation& location = row.location;
+  const ByteRange unlimited_range =
+      select_data_range(row.info, {range.offset, range.length}, location.data_size);
   range = select_data_range(row.info, range, location.data_size);
+  // The caller repeats a read that exceeds its `length_limit`, so it needs no metadata yet.
+  if (range.length < unlimited_range.length) {
+    return on_done(StoredObject{std::string(key), std::move(row.info)});
+  }
   const ByteRange blocks = expand_to_blocks(range, location.data_size);
   Read read{pg, std::string(key), row.info.sequence, location, range, blocks, std::move(on_done)};
   if (*is_cache_damaged_ && is_cache_damaged_->exchange(false)) {

@@ -108,6 +108,15 @@ TEST_F(SharedWriteTest, DeferredCheckFindsDamageInTheCacheAndEvictsIt) {
   EXPECT_TRUE(get_store().list_corrupt_objects(10).empty());
 }
 
+TEST_F(SharedWriteTest, ReadBeyondItsLengthLimitDoesNotReadTheLog) {
+  const StoredObject object = commit_object(make_pooled_object(0, 300'000, /*metadata_size=*/9));
+  sync_changes();
+  EXPECT_TRUE(read_object(kTestPg, object.key, {.length = 0})->metadata == object.metadata);
+  disk.get_options().is_offline = true;
+  EXPECT_TRUE(read_object(kTestPg, object.key, {.length_limit = 299'999}) ==
+              (StoredObject{object.key, object.info}));
+}
+
 TEST_F(SharedWriteTest, PrecomputedChecksumsApplyOnlyToTheirExactRange) {
   const Bytes data = make_pooled_object(50, 300'000).data;
   std::string expected(get_block_checksums_size(data.size()), '\0');
