@@ -114,6 +114,7 @@ void MapTracker::poll_monitor(Poll poll) {
   ++context_.counters.monitor_request_count;
   call = std::make_unique<MonitorCall>(context_, monitor);
   context_.datagrams.renew_ticket(monitor, poll.send_time);
+  if (!routing_map_) schedule_seed_request(*call, monitor, durations::kSeedRequestDelay);
   context_.messenger.call(monitor, BootstrapRequest{stamp_}, {kPollCallTimeout},
                           call->guard.bind([this, poll = std::move(poll)](
                                                Result<BootstrapRequest::Reply> reply) mutable {
@@ -122,6 +123,37 @@ void MapTracker::poll_monitor(Poll poll) {
                                 std::move(monitor_calls_.extract(poll.server.address).mapped());
                             handle_monitor_reply(poll, std::move(reply));
                           }));
+}
+
+// A datagram costs a monitor a small part of a handshake, which it skips for a closed connection.
+void MapTracker::schedule_seed_request(MonitorCall& call, const Destination& monitor,
+                                       Duration delay) {
+  const auto is_connected = [this, monitor] {
+    return context_.messenger.get_transport().is_connected(monitor, Channel::Data);
+  };
+  if (delay > durations::kMaxTimeout) return;
+  call.seed_timer.start(delay, [this, &call, monitor, delay, is_connected] {
+    if (is_connected()) return;
+    context_.datagrams.request_seeds(
+        monitor.address, context_.scheduler.get_time(),
+        call.guard.bind([this, is_connected](const datagram::SeedRequest::Reply& reply) {
+          if (routing_map_ || is_connected()) return;
+          RECKON_COUNT_EVENT("client_started_through_seed");
+          const BootstrapRequest::Seed& seed = reply.seeds.front();
+          context_.datagrams.replace_ticket_request({seed.id, seed.address},
+                                                    context_.scheduler.get_time());
+          monitor_calls_.clear();
+          poll_seeds(reply.seeds);
+        }));
+    schedule_seed_request(call, monitor, 2 * delay);
+  });
+}
+
+void MapTracker::poll_seeds(const std::vector<BootstrapRequest::Seed>& seeds) {
+  seeds_.assign(seeds.begin() + 1, seeds.begin() + std::min(std::ssize(seeds), kMaxSeedCount));
+  send_poll({seeds.front().id, seeds.front().address}, /*is_paid=*/false);
+  if (!routing_map_) bootstrap_backoff_.reset();
+  schedule_poll(bootstrap_backoff_.get_next_delay(context_.scheduler), /*is_paid=*/true);
 }
 
 void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply> reply) {
@@ -149,11 +181,7 @@ void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply
     handle_poll_reply(poll, *reply->header);
   } else {
     context_.budget.record_useful_send(poll.cost);
-    seeds_.assign(reply->seeds.begin() + 1,
-                  reply->seeds.begin() + std::min(std::ssize(reply->seeds), kMaxSeedCount));
-    send_poll({seed.id, seed.address}, /*is_paid=*/false);
-    if (!had_map) bootstrap_backoff_.reset();
-    schedule_poll(bootstrap_backoff_.get_next_delay(context_.scheduler), /*is_paid=*/true);
+    poll_seeds(reply->seeds);
     if (poll.on_reply) poll.on_reply();
   }
   // Only a storage node can confirm a map, and none has answered directly.

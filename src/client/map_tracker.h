@@ -78,10 +78,12 @@ class MapTracker {
   struct MonitorCall {
     MonitorCall(ClientContext& context, const Destination& monitor)
         : connection(context.messenger.get_transport(), context.monitor_use_counts, monitor),
-          start_time(context.scheduler.get_time()) {}
+          start_time(context.scheduler.get_time()),
+          seed_timer(context.scheduler) {}
 
     MonitorConnection connection;
     const MonotonicTime start_time;
+    Timer seed_timer;
     LifetimeGuard guard;
   };
 
@@ -99,6 +101,10 @@ class MapTracker {
   void poll_on_connection(Poll poll);
   void handle_node_reply(Poll& poll, const Result<ReplyHeader>& reply);
   void poll_monitor(Poll poll);
+  // After `delay`, asks `monitor` by datagram for storage nodes, unless `call` has its connection.
+  void schedule_seed_request(MonitorCall& call, const Destination& monitor, Duration delay);
+  // Asks the first of `seeds` for the map, and then the others in turn.
+  void poll_seeds(const std::vector<BootstrapRequest::Seed>& seeds);
   void poll_through_monitor(const Destination& monitor, NodeId node);
   void handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply> reply);
   void handle_poll_reply(Poll& poll, const ReplyHeader& header);

@@ -49,20 +49,36 @@ void DatagramClient::request_ticket(const Destination& server) {
   messenger_.call(server, TicketRequest{}, {kTicketCallTimeout}, guard_.bind(store_ticket));
 }
 
-void DatagramClient::start_call(const Target& target, Frame request, Duration timeout,
+void DatagramClient::request_seeds(const Address& monitor, Callback<SeedRequest::Reply> on_seeds) {
+  const AccessKey& key = host_.get_access_key();
+  Ticket ticket{.key_id = kSeedKeyId, .key_name = key.name};
+  host_.fill_random(ticket.id);
+  ticket.secret = derive_seed_secret(ticket.id, key);
+  start_call(std::make_shared<const Ticket>(std::move(ticket)), {.address = monitor},
+             build_frame(FrameKind::Request, SeedRequest::kType, 0, SeedRequest{}),
+             kTicketCallTimeout,
+             [on_seeds = std::move(on_seeds)](const Result<Bytes>& body) mutable {
+               if (!body) return;
+               Result<SeedRequest::Reply> reply = decode<SeedRequest::Reply>(*body);
+               if (reply && !reply->seeds.empty()) on_seeds(std::move(*reply));
+             });
+}
+
+void DatagramClient::start_call(std::shared_ptr<const Ticket> ticket, const Target& target,
+                                Frame request, Duration timeout,
                                 Callback<const Result<Bytes>&> on_reply) {
-  ++call_count_;
+  call_count_ += ticket->key_id == kSeedKeyId ? 0 : 1;
   RandomId request_id;
   host_.fill_random(request_id);
   const TimerId timer = scheduler_.start_timer(timeout, [this, request_id] {
     finish_call(request_id, make_error(ErrorCode::Timeout, "no reply before the timeout"));
   });
   calls_.emplace(request_id,
-                 Call{ticket_, target.node_id, scheduler_.get_time(), timer, std::move(on_reply)});
+                 Call{ticket, target.node_id, scheduler_.get_time(), timer, std::move(on_reply)});
 
   const RequestFields fields{
-      .ticket_key_id = ticket_->key_id,
-      .ticket_id = ticket_->id,
+      .ticket_key_id = ticket->key_id,
+      .ticket_id = ticket->id,
       .node_id = target.node_id.value,
       .boot_id = target.boot_id.value,
       .expiry_time = (target.cluster_time + kRequestValidity).time_since_epoch().count()};
@@ -107,8 +123,10 @@ void DatagramClient::handle_datagram(std::string_view datagram) {
   if (NodeId{fragment->reply.node_id} != call.node_id) return;
   std::optional<OpenedFragment> opened = open_fragment(call.ticket->secret, *fragment);
   if (!opened) return;
-  has_received_reply_ = is_ticket_accepted_ = true;
-  was_refused_ = false;
+  if (call.ticket->key_id != kSeedKeyId) {
+    has_received_reply_ = is_ticket_accepted_ = true;
+    was_refused_ = false;
+  }
   const std::optional<Bytes> message = reassembler_.add_fragment(std::move(*opened));
   if (!message) return;
 

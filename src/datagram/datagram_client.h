@@ -4,6 +4,7 @@
 
 #include "datagram/reassembler.h"
 #include "datagram/replay_filter.h"
+#include "datagram/seed_service.h"
 #include "rpc/messenger.h"
 
 namespace reckon::datagram {
@@ -36,6 +37,9 @@ class DatagramClient {
   // Uses the connection to `server` on Channel::Data.
   void request_ticket(const Destination& server);
 
+  // Asks `monitor` for storage nodes, which needs no ticket. `on_seeds` runs only after a reply.
+  void request_seeds(const Address& monitor, Callback<SeedRequest::Reply> on_seeds);
+
   // Whether any call has had an authentic reply.
   bool has_received_reply() const { return has_received_reply_; }
   // Returns whether a call has had one since the last refusal.
@@ -47,8 +51,8 @@ class DatagramClient {
   // it or may still do so, once. Requires that has_ticket() has been true.
   template <typename Request, typename Function>
   void call(const Target& target, const Request& request, Duration timeout, Function on_reply) {
-    start_call(target, build_frame(FrameKind::Request, Request::kType, 0, request), timeout,
-               [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
+    start_call(ticket_, target, build_frame(FrameKind::Request, Request::kType, 0, request),
+               timeout, [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
                  using Reply = typename Request::Reply;
                  on_reply(body ? decode<Reply>(*body) : Result<Reply>(forward_error(body)));
                });
@@ -71,8 +75,8 @@ class DatagramClient {
     Callback<const Result<Bytes>&> on_reply;
   };
 
-  void start_call(const Target& target, Frame request, Duration timeout,
-                  Callback<const Result<Bytes>&> on_reply);
+  void start_call(std::shared_ptr<const Ticket> ticket, const Target& target, Frame request,
+                  Duration timeout, Callback<const Result<Bytes>&> on_reply);
   // Returns false if `request` is too large.
   bool send_request(const UdpEndpoint& node, const Ticket& ticket, const RandomId& request_id,
                     RequestFields fields, const Frame& request);

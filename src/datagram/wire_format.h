@@ -87,6 +87,14 @@ TicketSecret derive_ticket_secret(const DatagramHost::TicketKeySecret& ticket_ke
                                   const RandomId& ticket_id, const AccessKey& access_key,
                                   const IpAddress& client_ip);
 
+// The `ticket_key_id` of a request that has no ticket. Its secret has no forward secrecy, and so
+// protects only the addresses of storage nodes.
+inline constexpr uint64_t kSeedKeyId = UINT64_MAX;
+
+inline TicketSecret derive_seed_secret(const RandomId& ticket_id, const AccessKey& access_key) {
+  return derive_ticket_secret({}, ticket_id, access_key, {});
+}
+
 struct SealedMessage {
   // As DatagramHost::send_datagrams() takes them.
   std::string datagrams;

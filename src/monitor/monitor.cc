@@ -1,6 +1,7 @@
 #include "monitor/monitor.h"
 
 #include "common/stored_value.h"
+#include "datagram/seed_service.h"
 #include "monitor/admin/feature_level_gate.h"
 #include "monitor/admin/key_users.h"
 #include "monitor/leader_router.h"
@@ -70,9 +71,10 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     if (!options_.mount_point.path.empty() || !options_.zone.empty()) {
       tasks_.spawn(register_monitor(context_));
     }
-    return messenger_.get_transport().listen(
-        {options_.id, options_.listen_address},
-        [this](std::string_view name) { return find_key(name); });
+    return messenger_.get_transport()
+        .listen({options_.id, options_.listen_address},
+                [this](std::string_view name) { return find_key(name); })
+        .map([this] { seeds_.listen(options_.listen_address); });
   }
 
   Messenger& get_messenger() override { return messenger_; }
@@ -218,6 +220,9 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   paxos::Replica replica_;
   const MonitorContext context_;
   MapPublisher publisher_;
+  datagram::SeedService seeds_{context_.scheduler, messenger_.get_transport().get_datagram_host(),
+                               [this](std::string_view name) { return find_key(name); },
+                               [this] { return state_.get_map(); }};
   RelayLimiter relay_limiter_;
   ForwardingService forwarding_;
   HeartbeatService heartbeats_;

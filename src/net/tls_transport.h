@@ -119,7 +119,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
       [this](ConnectionId id) { return connections_.find(id)->stream.count_missing_bytes(); },
       [this](ConnectionId id) { resume_receiving(id); },
       [this](ConnectionId id) { close_for_stalled_frame(id); }};
-  net::UdpHost udp_host_{loop_, resolver_, tickets_.get_keys(), connections_};
+  net::UdpHost udp_host_{loop_, resolver_, key_, tickets_.get_keys(), connections_};
 
   // The work of run_output(). A connection is in each queue at most once.
   net::HandshakeQueue handshake_queue_{loop_};

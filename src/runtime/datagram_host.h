@@ -55,6 +55,8 @@ class DatagramHost {
   // The bytes are unpredictable, and differ between threads and after fork().
   virtual void fill_random(std::span<uint8_t> output) = 0;
 
+  // Returns the key that the transport presents to servers.
+  virtual const AccessKey& get_access_key() const = 0;
   // Returns the address from which the open, inbound `connection` was established.
   virtual std::optional<IpAddress> find_peer_ip(ConnectionId connection) const = 0;
   virtual std::optional<IssuingKey> find_issuing_key() const = 0;

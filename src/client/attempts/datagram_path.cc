@@ -62,6 +62,17 @@ void DatagramPath::renew_ticket(const Destination& server, MonotonicTime time) {
   if (client_ && client_->is_ticket_due(time)) client_->request_ticket(server);
 }
 
+void DatagramPath::request_seeds(const Address& monitor, MonotonicTime time,
+                                 Callback<datagram::SeedRequest::Reply> on_seeds) {
+  if (!client_ || seed_request_time_ > time - durations::kSeedRequestDelay) return;
+  seed_request_time_ = time;
+  client_->request_seeds(monitor, std::move(on_seeds));
+}
+
+void DatagramPath::replace_ticket_request(const Destination& server, MonotonicTime time) {
+  if (client_ && !client_->has_ticket(time)) client_->request_ticket(server);
+}
+
 void DatagramPath::prepare_datagrams(const ClusterMap& map, NodeId node, ClusterTime cluster_time,
                                      MonotonicTime time) {
   if (!client_) return;

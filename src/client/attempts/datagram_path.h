@@ -48,6 +48,11 @@ class DatagramPath {
 
   // Requests a ticket if one is due. The caller is about to use the connection to `server`.
   void renew_ticket(const Destination& server, MonotonicTime time);
+  // As DatagramClient::request_seeds(), but at most once in durations::kSeedRequestDelay.
+  void request_seeds(const Address& monitor, MonotonicTime time,
+                     Callback<datagram::SeedRequest::Reply> on_seeds);
+  // Requests a ticket unless there is one, because an earlier request has been abandoned.
+  void replace_ticket_request(const Destination& server, MonotonicTime time);
   // Call it before a small request that uses the connection to `node`. It obtains what later ones
   // lack to be datagrams: a ticket, or a first reply.
   void prepare_datagrams(const ClusterMap& map, NodeId node, ClusterTime cluster_time,
@@ -83,6 +88,7 @@ class DatagramPath {
   std::optional<MonotonicTime> first_send_time_;
   // Matters only until the first reply.
   bool is_blocked_ = false;
+  MonotonicTime seed_request_time_ = MonotonicTime::min();
   MonotonicTime next_ping_time_ = MonotonicTime::min();
   Backoff ping_backoff_{500ms, 60s};
   // A moving mean.

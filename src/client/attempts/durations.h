@@ -27,6 +27,10 @@ inline constexpr Duration kOutage = 4 * kStep;
 // A monitor is polled at most once in this interval, unless it serves as a relay.
 inline constexpr Duration kMonitorPollInterval = kServiceBound - kOutage;
 
+// A starting client without a connection to its monitor after this long asks it for storage nodes.
+// The interval then doubles.
+inline constexpr Duration kSeedRequestDelay = kStep / 10;
+
 // The first back-off.
 inline constexpr Duration kMinRetryDelay = 4ms;
 // The longest back-off while a failover is likely to be in progress.

@@ -9,9 +9,13 @@ namespace reckon::net {
 // The production DatagramHost. It has no socket until it listens or sends.
 class UdpHost final : public DatagramHost {
  public:
-  UdpHost(EventLoop& loop, Resolver& resolver, const TicketKeys& ticket_keys,
+  UdpHost(EventLoop& loop, Resolver& resolver, const AccessKey& key, const TicketKeys& ticket_keys,
           const ConnectionTable& connections)
-      : loop_(loop), resolver_(resolver), ticket_keys_(ticket_keys), connections_(connections) {}
+      : loop_(loop),
+        resolver_(resolver),
+        key_(key),
+        ticket_keys_(ticket_keys),
+        connections_(connections) {}
 
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
   Result<void> listen(const Address& address) override;
@@ -21,6 +25,7 @@ class UdpHost final : public DatagramHost {
   void send_datagrams(const UdpEndpoint& destination, std::string datagrams,
                       size_t datagram_size) override;
   void fill_random(std::span<uint8_t> output) override;
+  const AccessKey& get_access_key() const override { return key_; }
   std::optional<IpAddress> find_peer_ip(ConnectionId id) const override;
   std::optional<IssuingKey> find_issuing_key() const override;
   const TicketKeySecret* find_ticket_key(uint64_t id) const override;
@@ -33,6 +38,7 @@ class UdpHost final : public DatagramHost {
 
   EventLoop& loop_;
   Resolver& resolver_;
+  const AccessKey& key_;
   const TicketKeys& ticket_keys_;
   const ConnectionTable& connections_;
   Receiver receiver_;

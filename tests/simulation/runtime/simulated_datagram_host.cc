@@ -105,7 +105,10 @@ void SimulatedDatagramHost::decrypt_message(Message& message) {
   const datagram::Fragment first = datagram::parse_fragment(message.datagrams.front()).value();
   message.header = first.common;
   if (first.common.kind == DatagramKind::Refusal) return;
-  if (first.common.kind == DatagramKind::Request) {
+  if (first.common.kind == DatagramKind::Request &&
+      first.request.ticket_key_id == datagram::kSeedKeyId) {
+    message.secret = datagram::derive_seed_secret(first.request.ticket_id, key_);
+  } else if (first.common.kind == DatagramKind::Request) {
     message.secret = datagram::derive_ticket_secret(make_ticket_key(first.request.ticket_key_id),
                                                     first.request.ticket_id, key_, endpoint_.ip);
   } else {

@@ -24,6 +24,7 @@ class SimulatedDatagramHost final : public DatagramHost {
   void send_datagrams(const UdpEndpoint& destination, std::string datagrams,
                       size_t datagram_size) override;
   void fill_random(std::span<uint8_t> output) override;
+  const AccessKey& get_access_key() const override { return key_; }
   std::optional<IpAddress> find_peer_ip(ConnectionId connection) const override;
   std::optional<IssuingKey> find_issuing_key() const override;
   const TicketKeySecret* find_ticket_key(uint64_t id) const override;
