@@ -44,7 +44,9 @@ Observations AttemptObserver::observe(const ReplicaSet& nodes, PgId pg) const {
     for (const Attempt& attempt : history_.attempts) {
       if (!attempt.is_pending || attempt.path.node != node) continue;
       target.is_stalled = transport.is_stalled(attempt.connection);
-      observations.is_transferring |= transport.is_transferring(attempt.connection);
+      if (!observations.transferring_connection && transport.is_transferring(attempt.connection)) {
+        observations.transferring_connection = attempt.connection;
+      }
     }
   }
   return observations;

@@ -5,8 +5,8 @@
 #include "client/attempts/datagram_path.h"
 #include "client/attempts/relay_table.h"
 #include "client/client_options.h"
-#include "client/hot_key_detector.h"
 #include "client/routing_map.h"
+#include "common/hot_key_detector.h"
 #include "rpc/messenger.h"
 
 namespace reckon {

@@ -60,6 +60,7 @@ void Operation::resume(Payer granted) {
       RECKON_COUNT_EVENT("client_outcome_unknown");
       error = {ErrorCode::OutcomeUnknown, "the write may have been applied: " + error->message};
     }
+    cancel_transfers();
     mark_finished();
     return report_error(std::move(*error));
   }
@@ -105,6 +106,7 @@ Observations Operation::observe(MonotonicTime time) {
   const ReplicaSet nodes = get_current_targets(&pg);
   Observations observations = observer.observe(nodes, pg);
   if (history_.attempts.empty()) return observations;
+  if (observations.transferring_connection) cancel_transfers(*observations.transferring_connection);
   bool is_outdated = false;
   for (const AttemptTarget& target : observations.targets) {
     is_outdated |=
@@ -197,6 +199,21 @@ void Operation::close_stalled_connections(Duration duration) {
   }
 }
 
+// Closing a connection discards what its server has queued. One with other calls stays open.
+void Operation::cancel_transfers(ConnectionId kept_connection) {
+  if (history_.kind != RequestKind::Read || !history_.is_large()) return;
+  Messenger& messenger = session_->context.messenger;
+  for (Attempt& attempt : history_.attempts) {
+    if (!attempt.is_pending || attempt.connection == kept_connection ||
+        messenger.count_pending_calls(attempt.connection) != 1) {
+      continue;
+    }
+    RECKON_COUNT_EVENT("client_transfer_cancelled");
+    attempt.is_cancelled = true;
+    messenger.get_transport().close(attempt.connection);
+  }
+}
+
 // The chunks of a window share the link, so each may have to wait for all the others.
 void Operation::extend_deadline_during_transfer(MonotonicTime time) {
   // After a node's refusal, the link is not what delays the operation. A full link causes the other
@@ -272,6 +289,7 @@ bool Operation::handle_reply(uint32_t number, const ReplyHeader& header, size_t 
     close_stalled_connections(0s);
   }
   observer.record_success(attempt, size_bytes);
+  cancel_transfers();
   mark_finished();
   return true;
 }
@@ -280,7 +298,7 @@ void Operation::handle_call_error(uint32_t number, const Error& error) {
   if (session_ == nullptr) return;
   const MonotonicTime time = session_->context.scheduler.get_time();
   const Attempt attempt = finish_attempt(number);
-  if (!self_) return;
+  if (!self_ || attempt.is_cancelled) return;
   AttemptObserver(*session_, history_, time).record_call_error(attempt, error.code);
   if (attempt.is_datagram() && error.code != ErrorCode::Timeout &&
       time - attempt.send_time <= datagram::DatagramClient::kMaxRefusalDelay) {

@@ -119,6 +119,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void send_query(const AttemptAction& action, MonotonicTime time);
   // Closes the connections of pending attempts that have been stalled for more than `duration`.
   void close_stalled_connections(Duration duration);
+  // Ends the transfers of a large read's pending attempts, except that of `kept_connection`.
+  void cancel_transfers(ConnectionId kept_connection = {});
   void extend_deadline_during_transfer(MonotonicTime time);
   // The timer fires by the deadline at the latest.
   void start_timer(MonotonicTime wake_time, MonotonicTime time);

@@ -73,10 +73,14 @@ class ReadOperation final : public Operation {
         (was_pipelined_ || was_datagram_) && result.data.empty() && length > 0;
     add_version_floor(result.info, pool_.version_floor);
     add_version_floor(result.purge_floor, pool_.version_floor);
+    ClientContext& context = router_.get_context();
+    if (result.is_hot) context.hot_keys.mark_hot(get_location().key_hash);
     if (!is_data_omitted) {
-      router_.get_context().record_read_size(length);
+      context.record_read_size(length);
       return std::exchange(on_done_, nullptr)(std::move(result));
     }
+    if (result.is_hot && !request_.is_for_fence)
+      member_selector_ = context.scheduler.generate_random();
     auto* const repetition = new ReadOperation(
         router_, std::move(pool_), get_location(), member_selector_, std::move(request_),
         {get_remaining_time(), was_pipelined_ ? Channel::Bulk : Channel::Data}, length,
@@ -281,7 +285,8 @@ void RequestRouter::send_read(std::string_view pool, ReadRequest request, CallOp
   if (request.is_for_fence) {
     member_selector = request.member_index;
   } else {
-    if (get_context().hot_keys.record_read(member_selector)) {
+    if (get_context().hot_keys.record_read(member_selector) ||
+        get_context().hot_keys.is_hot(key_hash)) {
       member_selector = get_context().scheduler.generate_random();
     }
     member_selector = avoid_long_queue(*session_, get_pg(*pool_info, key_hash), member_selector);

@@ -47,7 +47,9 @@ void add_version_age(ReadResult& result, const Replica* replica, PgContext& cont
 
 void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
                                     ReadRequest& request, auto on_done) {
-  const PgId pg = get_pg(pool, get_key_hash(request.key));
+  const uint64_t key_hash = get_key_hash(request.key);
+  const PgId pg = get_pg(pool, key_hash);
+  const bool is_chunk = get_key_space(request.key) == KeySpace::Chunk;
   std::optional<MonotonicTime> fence_time;
   if (request.is_for_fence) {
     stamp_time_ = std::max(scheduler_.get_time(), stamp_time_ + 1ns);
@@ -57,22 +59,24 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
       key.has_pool_access(pool.name, PoolAccess::Write)) {
     pg_host_->record_write_intent(pg, request.key, *request.intent, stamp_time_);
   }
-  pg_host_->read_object(pg, std::move(request.key), request.range,
-                        [this, pg, fence_time, start_time = scheduler_.get_time(),
-                         on_done = std::move(on_done)](Result<StoredObject> object) {
-                          if (!object) return on_done(forward_error(object));
-                          if (object->info.is_disputed) return on_done(make_dispute_error());
-                          statistics_.reads.data_bytes += object->data.size();
-                          ReadResult result{std::move(object->info), std::move(object->metadata),
-                                            std::move(object->data)};
-                          if (fence_time) {
-                            add_version_age(result, pg_host_->find_replica(pg),
-                                            pg_host_->get_context());
-                            if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
-                            result.stamp = {*clock_id_, *fence_time};
-                          }
-                          on_done(std::move(result), pg_host_->get_peering_delay(pg, start_time));
-                        });
+  pg_host_->read_object(
+      pg, std::move(request.key), request.range,
+      [this, pg, key_hash, is_chunk, fence_time, start_time = scheduler_.get_time(),
+       on_done = std::move(on_done)](Result<StoredObject> object) {
+        if (!object) return on_done(forward_error(object));
+        if (object->info.is_disputed) return on_done(make_dispute_error());
+        statistics_.reads.data_bytes += object->data.size();
+        ReadResult result{std::move(object->info), std::move(object->metadata),
+                          std::move(object->data)};
+        result.is_hot =
+            !is_chunk && result.info.size_bytes >= kMinBulkSize && hot_keys_.record_read(key_hash);
+        if (fence_time) {
+          add_version_age(result, pg_host_->find_replica(pg), pg_host_->get_context());
+          if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
+          result.stamp = {*clock_id_, *fence_time};
+        }
+        on_done(std::move(result), pg_host_->get_peering_delay(pg, start_time));
+      });
 }
 
 void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,

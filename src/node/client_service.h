@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/hot_key_detector.h"
 #include "node/access_key_table.h"
 #include "node/client_statistics.h"
 #include "node/reply_header_builder.h"
@@ -98,6 +99,8 @@ class ClientService {
   // Of the last ReadStamp. Two writes with equal times would not wait for each other.
   MonotonicTime stamp_time_ = MonotonicTime::min();
   ReplyHeaderBuilder headers_;
+  // Counts only the reads of large objects, and not those of their chunks.
+  HotKeyDetector hot_keys_;
   ClientStatistics statistics_;
   RequestTracker tracker_;
   FairScheduler fair_scheduler_{options_.scheduler, scheduler_};

@@ -92,6 +92,9 @@ struct ReadResult {
   // reply.
   Duration min_age{};
   std::optional<ReadStamp> stamp;
+  // The object is large, and many reads of this member are for it. Its data should be read from a
+  // random member.
+  bool is_hot = false;
 };
 
 // Tells the primary that an S3 write of a key has begun or ended; see pg/write/key_reservations.h.

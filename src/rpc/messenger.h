@@ -190,6 +190,12 @@ class Messenger final : private TransportHandler {
   // `listener` learns of every closed connection, inbound or outbound.
   void add_disconnect_listener(Callback<ConnectionId> listener);
 
+  // Returns the number of calls that the closing of `connection` would fail.
+  size_t count_pending_calls(ConnectionId connection) const {
+    const auto entry = pending_call_counts_.find(connection);
+    return entry == pending_call_counts_.end() ? 0 : entry->second;
+  }
+
   Transport& get_transport() { return transport_; }
 
  private:

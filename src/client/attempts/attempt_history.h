@@ -29,6 +29,8 @@ struct Attempt {
   // Later than `send_time` once a probe has followed the request on its connection.
   MonotonicTime probe_time = send_time;
   bool is_pending = true;
+  // Its connection has been closed, which says nothing about its node.
+  bool is_cancelled = false;
   uint32_t number = 0;
   ConnectionId connection;
 

@@ -50,8 +50,8 @@ struct Observations {
   bool uses_relays = false;
   // Large replies have recently been transferred twice.
   bool is_budget_overdrawn = false;
-  // A large frame makes progress on the connection of a pending attempt to a target.
-  bool is_transferring = false;
+  // A large frame makes progress on this connection, of a pending attempt to a target.
+  std::optional<ConnectionId> transferring_connection;
   bool is_poll_due = true;
   // Only in a cut-off: some monitor has not been polled for durations::kMonitorPollInterval.
   bool is_monitor_due = false;

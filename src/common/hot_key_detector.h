@@ -12,7 +12,7 @@ class HotKeyDetector {
  public:
   // Records a read, and returns whether its key is hot.
   bool record_read(uint64_t key_hash) {
-    Slot& slot = slots_[(key_hash >> 32) % slots_.size()];
+    Slot& slot = get_slot(key_hash);
     const auto fingerprint = static_cast<uint16_t>(key_hash);
     if (slot.vote_count == 0) slot.fingerprint = fingerprint;
     if (slot.fingerprint != fingerprint) {
@@ -23,6 +23,16 @@ class HotKeyDetector {
     return slot.vote_count >= kHotVoteCount;
   }
 
+  // For a key that another detector has found.
+  void mark_hot(uint64_t key_hash) {
+    get_slot(key_hash) = {static_cast<uint16_t>(key_hash), 2 * kHotVoteCount};
+  }
+
+  bool is_hot(uint64_t key_hash) {
+    const Slot& slot = get_slot(key_hash);
+    return slot.fingerprint == static_cast<uint16_t>(key_hash) && slot.vote_count >= kHotVoteCount;
+  }
+
  private:
   static constexpr int kHotVoteCount = 8;
 
@@ -30,6 +40,8 @@ class HotKeyDetector {
     uint16_t fingerprint = 0;
     uint16_t vote_count = 0;
   };
+
+  Slot& get_slot(uint64_t key_hash) { return slots_[(key_hash >> 32) % slots_.size()]; }
 
   std::array<Slot, 2048> slots_;
 };
