@@ -33,3 +33,5 @@ client, so clients and gateways of 0.4 lack it.
 ## Test
 
 `UploadRemainsTest.*Release01*`, `Release01Upload.*`, `test_format_fixtures.py`.
+
+**Independent review.** By reading, the fix holds. It has a price: an open upload of 0.1 loses its acknowledged parts if an earlier release purged any later tombstone of its pg, although nothing shows that it was completed.

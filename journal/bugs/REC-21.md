@@ -33,3 +33,5 @@ The samples are committed within the following seconds, so a loss of the leader 
 would stop the writes of all other pgs because of an operator's command.
 
 **Test.** `MovingQuota.*`, `MovingUsage.*`, `QuotaAfterElection.*`, `QuotaSetDuringAnOutage.*`.
+
+**Independent review.** By reading, the fix holds from feature level 5, apart from the stated seconds before the samples are committed.

@@ -16,3 +16,5 @@ The sum applies only once the primary has asked every holder in vain. The first 
 would count its copied history twice during an ordinary expansion.
 
 **Test.** `QuotaWithoutFormerMembers.*`, `MovingQuota.AddsNewKeysToThoseOfFormerMembersThatAreDown`.
+
+**Independent review.** By reading, the fix and the argument hold. History that the primary has already copied also counts twice once its holders stop answering, so the pool can be full early without any overwrite.

@@ -45,3 +45,5 @@ and both are equal in the two executions. The gateway must cancel B in the first
 
 `test_s3_connections.py`: `test_pause_cancels_no_upload_of_an_unchanged_key`, `test_upload_dates_from_its_first_byte_in_a_pause` and
 `test_pipelined_upload_does_not_date_from_the_data_behind_it`. The expected failure is `test_pause_cancels_no_pipelined_upload_of_an_unchanged_key`.
+
+**Independent review.** By reading, the fix holds: a timer's deadline never follows its position in the ready list. The argument holds for a pipelined upload; the 250 ms and the 10 s are chosen limits.

@@ -45,3 +45,5 @@ These writes are still refused, which changes nothing and acknowledges nothing:
 ## Test
 
 `OverlappingWrites.*RestartOfAllMembers`, in which `PutOfARecentKeySurvivesARestartOfAllMembers` is the expected failure.
+
+**Independent review.** By reading, the fix is safe, also when the expiry clock goes back. The rest is unbuilt, not impossible: the stored samples above would cover a recent key, such as a live playlist, unless the host reboots.

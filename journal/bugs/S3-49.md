@@ -20,3 +20,5 @@ invisible to them as a [rewrite](../versions-and-positions.md). An expired versi
 ## Test
 
 `OverlappingWrites.PutSucceedsAlthoughThePreviousVersionExpiresDuringIt` and `ExpiryHidesNoLaterWriteFromAClosedUpload`.
+
+**Independent review.** By reading, the fix holds, also for a gateway of 0.4, which gets the age of the expired version and compares positions in its condition.

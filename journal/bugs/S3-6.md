@@ -50,3 +50,5 @@ first map, before it can peer.
 ## Test
 
 `ObjectTimes.*`.
+
+**Independent review.** By reading, the fix and the argument hold. The three cases remain below feature level 5, for up to 5 s after `finalize`, and on a node that has not yet reached a majority of the monitors directly.
