@@ -57,6 +57,7 @@ class FrameStream {
 
   // Returns whether offload_large_frames() has anything to do.
   bool has_large_frame() const { return has_large_output() || has_large_input(); }
+  bool has_large_input() const;
   bool has_io_threads() const { return offload_ != nullptr; }
   // Returns false if `threads` cannot start. `on_progress` runs on an I/O thread once a frame is
   // complete, the queue has fallen to the backpressure threshold, or an error has occurred. The
@@ -96,7 +97,6 @@ class FrameStream {
   bool is_receiving_offloaded() const;
   bool has_undelivered_input() const;
   bool has_large_output() const;
-  bool has_large_input() const;
   // Returns false if the loop must send the frames itself.
   bool pass_frames_to_io_threads();
   void detach_io_threads();

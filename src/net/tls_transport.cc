@@ -477,12 +477,17 @@ void TlsTransport::run_bulk_steps() {
   } while (!bulk_queue_.is_empty() && loop_.get_time() < deadline);
 }
 
-// A client that has one frame in progress has nothing else to do, and is faster without a handoff.
+// A frame that is alone is faster, and takes less CPU time, without a handoff. A server still
+// offloads what it receives, because a thread sleeps between packets and computes the checksums.
 bool TlsTransport::should_offload(const Connection& connection) const {
-  return connection.stream.has_large_frame() && connection.state == State::Established &&
-         !connection.is_control() &&
-         (listener_ || connection.unanswered_count > 1 || !bulk_queue_.is_empty() ||
-          counters_.queued_bytes >= connection.stream.get_queued_size() + kMinBulkSize);
+  const net::FrameStream& stream = connection.stream;
+  if (!stream.has_large_frame() || connection.state != State::Established ||
+      connection.is_control()) {
+    return false;
+  }
+  return (listener_ && stream.has_large_input()) || connection.unanswered_count > 1 ||
+         !bulk_queue_.is_empty() ||
+         counters_.queued_bytes >= std::min(stream.get_queued_size(), kMiB) + kMinBulkSize;
 }
 
 // If the process cannot start a thread, the loop keeps the frames.

@@ -250,7 +250,7 @@ TEST_F(TlsTransportTest, FrameIsNeverCompletedIfAnyByteFailsItsDeferredCheck) {
     for (const size_t offset : {0, 64'990, 200'000, 499'999, 500'000}) {
       exchange_frames(client);
       client.frames.clear();
-      Frame frame{.body = Bytes::copy_from("prefix")};
+      Frame frame{.body = make_request(2, kMiB).body};
       frame.continuation = {attach_deferred_check(data, [&data, offset](std::string_view piece) {
         return offset - (piece.data() - data.data()) >= piece.size();
       })};
