@@ -9,8 +9,8 @@
 namespace reckon {
 
 struct SlowNodeOptions {
-  // The share of the nodes, but at least one, that may be slow for SlowReason::CpuStalls. With 0,
-  // no node is marked slow for that reason.
+  // The share of the nodes, but at least one, that may be slow for SlowReason::CpuStalls while the
+  // others have spare CPU time. With 0, no node is marked slow for that reason.
   uint32_t max_percent = 20;
   // A slow node returns after showing no symptom for this long. The period doubles with each
   // recurrence, because a node without load may show none.

@@ -1,6 +1,7 @@
 #include "monitor/liveness/slow_node_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "protocol/latency_limit.h"
@@ -13,6 +14,18 @@ constexpr double kMarginShare = 0.2;
 // One report suffices only if it is this many spreads, or about four standard deviations, above the
 // median. Otherwise the node's mean must exceed the margin.
 constexpr double kSpreadFactor = 6;
+// Load stalls the nodes that share cores too, and they all approach saturation together. So a slow
+// node must also have this multiple of the typical node's stalls.
+constexpr double kMinStallRatio = 4;
+// The typical node's stalled or busy share at which the pressure starts to rise, and reaches 1.
+constexpr std::pair<double, double> kStalledPressureRange{4, 9};
+constexpr std::pair<double, double> kBusyPressureRange{60, 80};
+// At a pressure of 1, this share of `max_percent` remains for the worst nodes.
+constexpr double kSaturatedLimitShare = 0.25;
+// The slow nodes above the limit return one in each interval, once the pressure is this much higher
+// than the one that would have admitted them.
+constexpr double kPressureHysteresis = 0.4;
+constexpr Duration kSurplusReturnInterval = 500ms;
 // These multiply the margin for a candidate, and for a node that is marked slow.
 constexpr double kConfirmationFactor = 0.75;
 constexpr double kRecoveryFactor = 0.5;
@@ -24,6 +37,7 @@ constexpr uint32_t kMinHotBusyPercent = 30;
 constexpr uint32_t kHotBusyFactor = 3;
 // At a limit, a node returns after this share of its period if a slower one can then leave.
 constexpr int kEarlyReturnDivisor = 8;
+constexpr double kMaxReplacementPressure = 0.5;
 constexpr uint32_t kMaxReportedPercent = 50;
 // Bounds the work of one call.
 constexpr size_t kMaxSuspectCount = 64;
@@ -58,6 +72,12 @@ std::map<NodeId, std::string_view> SlowNodeDetector::advance_time(
     }
   }
 
+  duration_since_surplus_return_ += elapsed;
+  if (const std::optional<NodeId> id = select_surplus_node(slow_nodes)) {
+    returning_nodes[*id] = "the other nodes lack the CPU time for its load";
+    duration_since_surplus_return_ = 0s;
+  }
+
   std::map<NodeId, SlowEvent> candidates;
   for (const auto& [id, reason] : rank_suspects(map, evidence)) {
     if (!can_add_node(map, slow_nodes, id, reason)) {
@@ -86,26 +106,60 @@ void SlowNodeDetector::update_statistics(Duration elapsed, const ClusterMap& map
                                          const std::map<NodeId, Evidence>& evidence) {
   std::vector<uint32_t> stalled_percents;
   std::vector<uint32_t> busy_percents;
+  size_t active_count = 0;
   for (const auto& [id, node] : evidence) {
     if (!node.cpu || map.get_liveness(id).is_slow) continue;
     stalled_percents.push_back(node.cpu->stalled_percent);
     busy_percents.push_back(node.cpu->busy_percent);
+    active_count += node.cpu->has_traffic;
   }
   if (stalled_percents.empty()) return;
   std::ranges::sort(stalled_percents);
   median_ = {.stalled_percent = std::min(compute_lower_median(stalled_percents), 99U),
-             .busy_percent = compute_lower_median(std::move(busy_percents))};
+             .busy_percent = compute_lower_median(std::move(busy_percents)),
+             .has_traffic = active_count > 0};
+  const double weight = compute_mean_weight(elapsed);
+  typical_stalled_percent_ += weight * (median_.stalled_percent - typical_stalled_percent_);
+  typical_busy_percent_ += weight * (median_.busy_percent - typical_busy_percent_);
   const double quartile = stalled_percents[(stalled_percents.size() - 1) / 4];
-  spread_ =
-      std::max(median_.stalled_percent - quartile, spread_ * (1 - compute_mean_weight(elapsed)));
+  spread_ = std::max(median_.stalled_percent - quartile, spread_ * (1 - weight));
 }
 
 double SlowNodeDetector::get_margin() const {
   return kMarginShare * (100 - median_.stalled_percent);
 }
 
+double SlowNodeDetector::get_pressure() const {
+  const auto scale_percent = [](double percent, std::pair<double, double> range) {
+    return (percent - range.first) / (range.second - range.first);
+  };
+  return std::max({0.0, scale_percent(typical_stalled_percent_, kStalledPressureRange),
+                   scale_percent(typical_busy_percent_, kBusyPressureRange)});
+}
+
+size_t SlowNodeDetector::get_max_count(double pressure) const {
+  const double share = std::lerp(1.0, kSaturatedLimitShare, std::clamp(pressure, 0.0, 1.0));
+  return std::max<size_t>(1,
+                          static_cast<size_t>(share * states_.size() * options_.max_percent / 100));
+}
+
+std::optional<NodeId> SlowNodeDetector::select_surplus_node(const SlowReasons& slow_nodes) const {
+  std::vector<NodeId> node_ids;
+  for (const auto& [id, reason] : slow_nodes) {
+    if (reason == SlowReason::CpuStalls) node_ids.push_back(id);
+  }
+  if (duration_since_surplus_return_ < kSurplusReturnInterval ||
+      node_ids.size() <= get_max_count(get_pressure() - kPressureHysteresis)) {
+    return std::nullopt;
+  }
+  return std::ranges::min(node_ids, {},
+                          [this](NodeId id) { return states_.at(id).mean_stalled_percent; });
+}
+
 bool SlowNodeDetector::has_stalls(NodeId id, const CpuReport& cpu) const {
-  const double margin = get_margin();
+  const double typical_percent =
+      std::max<double>(median_.stalled_percent, typical_stalled_percent_);
+  const double margin = std::max(get_margin(), (kMinStallRatio - 1) * typical_percent);
   const double factor = candidates_.contains(id) ? kConfirmationFactor : 1;
   const double excess = static_cast<double>(cpu.stalled_percent) - median_.stalled_percent;
   const double mean_excess = states_.at(id).mean_stalled_percent - median_.stalled_percent;
@@ -122,8 +176,9 @@ void SlowNodeDetector::update_state(NodeId id, const Evidence& evidence, bool is
   }
   if (!is_slow || !evidence.cpu || evidence.is_degraded) {
     state.recovered_duration = 0s;
-  } else if (state.mean_stalled_percent <=
-             median_.stalled_percent + kRecoveryFactor * get_margin()) {
+  } else if (!median_.has_traffic || state.mean_stalled_percent <=
+                                         median_.stalled_percent + kRecoveryFactor * get_margin()) {
+    // Nodes without traffic take fewer samples, so their median is no reference.
     state.recovered_duration += elapsed;
   } else {
     // With noisy reports, no healthy node would be below the limit for a whole period.
@@ -174,14 +229,18 @@ bool SlowNodeDetector::can_add_node(const ClusterMap& map, SlowReasons slow_node
                   [](const auto& entry) { return entry.second == SlowReason::CpuStalls; });
   }
   slow_nodes[id] = reason;
-  const uint32_t max_percent = is_reported ? kMaxReportedPercent : options_.max_percent;
-  return slow_nodes.size() <= std::max<size_t>(1, states_.size() * max_percent / 100) &&
-         can_avoid_nodes(map, slow_nodes);
+  const size_t max_count = is_reported
+                               ? std::max<size_t>(1, states_.size() * kMaxReportedPercent / 100)
+                               : get_max_count(get_pressure());
+  return slow_nodes.size() <= max_count && can_avoid_nodes(map, slow_nodes);
 }
 
 std::optional<NodeId> SlowNodeDetector::find_replaceable_node(
     const ClusterMap& map, const std::map<NodeId, Evidence>& evidence, SlowReasons slow_nodes,
     NodeId id, SlowReason reason) const {
+  // Near saturation, every node seems to recover when it loses its load.
+  if (reason == SlowReason::CpuStalls && get_pressure() > kMaxReplacementPressure)
+    return std::nullopt;
   std::vector<NodeId> recovered_ids;
   for (const NodeId slow_id : std::views::keys(slow_nodes)) {
     const Duration duration = states_.at(slow_id).recovered_duration;

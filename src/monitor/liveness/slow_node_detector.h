@@ -46,6 +46,12 @@ class SlowNodeDetector {
                          const std::map<NodeId, Evidence>& evidence);
   // Returns by how many points a node's stalled share must exceed the median to be slow.
   double get_margin() const;
+  // Returns 0 while the typical node has spare CPU time, and at least 1 when it has none.
+  double get_pressure() const;
+  // Returns how many nodes may be slow for a reason that is not severe, at `pressure`.
+  size_t get_max_count(double pressure) const;
+  // Returns the one of `slow_nodes` that should return because the others lack the capacity.
+  std::optional<NodeId> select_surplus_node(const SlowReasons& slow_nodes) const;
   bool has_stalls(NodeId id, const CpuReport& cpu) const;
   void update_state(NodeId id, const Evidence& evidence, bool is_slow, Duration elapsed);
   std::optional<SlowReason> find_reason(NodeId id, const Evidence& evidence) const;
@@ -62,8 +68,12 @@ class SlowNodeDetector {
   SlowEvent make_event(NodeId id, const Evidence& evidence, SlowReason reason) const;
 
   SlowNodeOptions options_;
-  // Over the nodes that are not slow.
+  // Over the nodes that are not slow. `has_traffic` is set if any of them has some.
   CpuReport median_;
+  // Moving means of `median_`.
+  double typical_stalled_percent_ = 0;
+  double typical_busy_percent_ = 0;
+  Duration duration_since_surplus_return_{};
   // A decaying maximum of the median of CpuReport::stalled_percent less its lower quartile. Slow
   // nodes do not affect it, so it measures the noise of the reports.
   double spread_ = 0;

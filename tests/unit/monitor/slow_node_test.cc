@@ -48,20 +48,47 @@ TEST_F(SlowNodeTest, BriefStallsMarkNoNode) {
   EXPECT_TRUE(get_node(kNode).has_lease());
 }
 
-TEST_F(SlowNodeTest, ThresholdIsRelativeToTheMedian) {
-  for (uint32_t id = 0; id < 12; ++id) set_stalled_percent(id, 40 + id);
-  EXPECT_THAT(collect_slow_nodes(5s), IsEmpty());
+TEST_F(SlowNodeTest, ThresholdIsAMultipleOfTheMedian) {
+  for (uint32_t id = 0; id < 12; ++id) set_stalled_percent(id, 15);
+  set_stalled_percent(0, 50);
+  EXPECT_THAT(collect_slow_nodes(10s), IsEmpty());
   set_stalled_percent(0, 70);
   EXPECT_THAT(collect_slow_nodes(5s), ElementsAre(0));
 }
 
 TEST_F(SlowNodeTest, NoisyReportsMarkOnlyANodeWhoseMeanIsHigh) {
   for (uint32_t round = 0; round < 40; ++round) {
-    for (uint32_t id = 0; id < 12; ++id) set_stalled_percent(id, 4 * ((id * 5 + round * 7) % 12));
-    set_stalled_percent(0, 44);
+    for (uint32_t id = 0; id < 12; ++id) {
+      const uint32_t rank = (id * 5 + round * 7) % 12;
+      set_stalled_percent(id, rank < 4 ? 0 : rank < 11 ? 6 : 32);
+    }
+    set_stalled_percent(0, 32);
     simulation_.run_for(500ms);
   }
   EXPECT_THAT(collect_slow_nodes(100ms), ElementsAre(0));
+}
+
+TEST_F(SlowNodeTest, SaturationReturnsTheSurplusAndReplacesNoNode) {
+  for (const uint32_t id : {0, 1}) mark_slow(id);
+  set_stalled_percent(0, 1);
+  set_stalled_percent(1, 8);
+  for (uint32_t id = 2; id < 12; ++id) set_stalled_percent(id, 12);
+  EXPECT_LT(wait_until([&] { return !is_slow(kNode); }), 5s);
+  set_stalled_percent(2, 70);
+  EXPECT_THAT(collect_slow_nodes(20s), ElementsAre(1));
+}
+
+TEST_F(SlowNodeTest, FewerNodesAreMarkedWhileTheOthersAreBusy) {
+  for (FakeNode* const node : nodes_) node->report.cpu->busy_percent = 85;
+  simulation_.run_for(10s);
+  nodes_[0]->report.cpu->stalled_percent = nodes_[1]->report.cpu->stalled_percent = 45;
+  EXPECT_EQ(collect_slow_nodes(20s).size(), 1);
+}
+
+TEST_F(SlowNodeTest, NodeReturnsWhenTheClusterHasNoTraffic) {
+  mark_slow(0);
+  for (FakeNode* const node : nodes_) node->report.cpu->has_traffic = false;
+  EXPECT_NEAR(wait_until([&] { return !is_slow(kNode); }, 1min) / 1.0s, 30, 1);
 }
 
 TEST_F(SlowNodeTest, NodeWithoutTrafficOrWithAHotKeyIsNotMarked) {

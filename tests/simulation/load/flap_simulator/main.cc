@@ -22,7 +22,9 @@ struct FlapOptions {
   double write_fraction = 0.1;
   SimulatedCpuOptions cpu{.core_count = 26};
   bool has_shared_monitor_cores = false;
-  bool has_machine_per_node = false;
+  bool has_separate_machines = false;
+  uint32_t machine_node_count = 1;
+  size_t machine_core_count = 1;
   unsigned max_steal_ms = 50;
   double slow_steal_fraction = 0.5;
   unsigned max_slow_steal_ms = 80;
@@ -64,8 +66,9 @@ ClusterOptions make_cluster_options(const FlapOptions& flap) {
   }
   options.node_cpus = {flap.node_count, cpu};
   cpu.core_count = 1;
-  options.monitor_cpus = {1, cpu};
-  if (flap.has_machine_per_node) options.node_cpus = {1, cpu};
+  options.monitor_cpus = {1, flap.machine_node_count > 1 ? SimulatedCpuOptions{} : cpu};
+  cpu.core_count = flap.machine_core_count;
+  if (flap.has_separate_machines) options.node_cpus = {flap.machine_node_count, cpu};
   return options;
 }
 
@@ -142,7 +145,8 @@ void run_flap(const FlapOptions& flap) {
   if (flap.shared_sync_rate > 0) share_disk_among_nodes(cluster, flap.shared_sync_rate);
   OpenLoopLoad load(cluster, flap.client_count, flap.write_fraction);
   const SimulatedCpu& cpu = *cluster.get_nodes().back().get_machine().get_cpu();
-  const size_t core_count = flap.has_machine_per_node ? 1 : flap.cpu.core_count;
+  const size_t core_count =
+      flap.has_separate_machines ? flap.machine_core_count : flap.cpu.core_count;
   const unsigned end_second = flap.warmup_seconds + flap.duration_seconds;
   std::map<std::string, uint64_t> event_counts;
   std::vector<std::string> details;
@@ -197,8 +201,12 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   auto* const shared = app.add_flag("--shared", flap.has_shared_monitor_cores,
                                     "Monitors and clients use those cores too");
-  app.add_flag("--separate", flap.has_machine_per_node, "Each node has its own core instead")
+  app.add_flag("--separate", flap.has_separate_machines, "The nodes have separate machines instead")
       ->excludes(shared);
+  app.add_option("--machine-nodes", flap.machine_node_count, "With --separate, nodes per machine")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--machine-cores", flap.machine_core_count, "With --separate, cores per machine")
+      ->check(CLI::PositiveNumber);
   app.add_option("--slowdown", flap.cpu.slowdown)->check(CLI::PositiveNumber);
   app.add_option("--steal", flap.cpu.steal_fraction)->check(CLI::Range(0.0, 0.9));
   app.add_option("--steal-ms", flap.max_steal_ms, "The longest interval of steal")
@@ -222,7 +230,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag("--lazy-peering", flap.is_peering_lazy, "No pg peers ahead of its next write");
   app.add_flag("--events", flap.prints_events, "Also prints the event counts of each second");
   CLI11_PARSE(app, argument_count, arguments);
-  if (flap.has_slow_nodes() && !flap.has_machine_per_node) {
+  if (flap.has_slow_nodes() && !flap.has_separate_machines) {
     return app.exit(CLI::RequiresError("--fault " + flap.fault, "--separate"));
   }
   run_flap(flap);
