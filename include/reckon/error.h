@@ -41,6 +41,8 @@ enum class ErrorCode : uint8_t {
   RequestExpired = 41,
   // Two different maps have the same epoch, or a map is from another cluster or a later release.
   MapConflict = 42,
+  // No store that is not lost has the pg's last writes. Callers get Unavailable, without a retry.
+  PgLost = 43,
 };
 
 // Callers branch on `code`; `message` names the operation, the values and the corrective action.

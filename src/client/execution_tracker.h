@@ -32,6 +32,7 @@ class ExecutionTracker {
       case ErrorCode::NoSpace:
       case ErrorCode::NotPgOwner:
       case ErrorCode::Overloaded:
+      case ErrorCode::PgLost:
       case ErrorCode::PoolNotFound:
       case ErrorCode::RequestExpired:
       case ErrorCode::Unavailable:

@@ -44,7 +44,9 @@ class PageBuilder {
           retry_cursor(std::move(request.cursor), result.error());
         }
       }
-      if (const std::optional<Error> error = find_final_error()) co_return tl::unexpected(*error);
+      if (const std::optional<Error> error = find_final_error()) {
+        co_return tl::unexpected(make_public_error(*error));
+      }
       prune_cursors();
       if (!query_.lists_uploads) reassign_slow_cursors();
       update_request_limit();
@@ -180,6 +182,9 @@ class PageBuilder {
   }
 
   void retry_cursor(Cursor cursor, const Error& error) {
+    // Such an error names its pg, and ends the listing whatever follows.
+    if (error.code == ErrorCode::PgLost) error_ = error;
+    if (error_ && error_->code == ErrorCode::PgLost) return;
     error_ = {error.code, fmt::format("cannot list pg {}: {}",
                                       PgId{pool_, cursor.pg_indexes.front()}, error.message)};
     ++cursor.failure_count;

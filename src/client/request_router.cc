@@ -116,7 +116,7 @@ class ReadOperation final : public Operation {
       return router_.read_key(pool_.name, std::move(request_), {get_remaining_time()},
                               std::move(on_done_));
     }
-    std::exchange(on_done_, nullptr)(tl::unexpected(std::move(error)));
+    std::exchange(on_done_, nullptr)(tl::unexpected(make_public_error(std::move(error))));
   }
 
   RequestRouter& router_;
@@ -207,7 +207,7 @@ class MutateOperation final : public Operation {
       return router_.send_mutation(pool_.name, std::move(request_), get_remaining_time(),
                                    std::move(on_done_));
     }
-    report_result(tl::unexpected(std::move(error)));
+    report_result(tl::unexpected(make_public_error(std::move(error))));
   }
 
   void report_result(Result<MutationResult> result) {

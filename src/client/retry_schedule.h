@@ -44,7 +44,8 @@ class RetrySchedule {
   // Returns whether a retry after `error` is pointless, whatever the operation.
   bool is_permanent_error(const Error& error) const {
     if (error.code != ErrorCode::AccessDenied) {
-      return error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::NoSpace;
+      return error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::NoSpace ||
+             error.code == ErrorCode::PgLost;
     }
     return context_.scheduler.get_time() >= get_propagation_end();
   }
@@ -72,5 +73,11 @@ class RetrySchedule {
   MonotonicTime deadline_;
   Duration delay_;
 };
+
+// Returns the final `error` of an operation as its caller gets it.
+inline Error make_public_error(Error error) {
+  if (error.code == ErrorCode::PgLost) error.code = ErrorCode::Unavailable;
+  return error;
+}
 
 }  // namespace reckon

@@ -50,6 +50,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "sealed";
     case ErrorCode::MapConflict:
       return "map_conflict";
+    case ErrorCode::PgLost:
+      return "pg_lost";
     case ErrorCode::RequestExpired:
       return "request_expired";
   }

@@ -36,4 +36,11 @@ bool has_up_seal_quorum(const ClusterMap& map, const Activation& activation) {
   return is_seal_quorum(map, activation, responses);
 }
 
+bool are_all_members_lost(const ClusterMap& map, const Activation& activation) {
+  return !activation.members.empty() && activation.id.epoch <= map.get_epoch() &&
+         std::ranges::all_of(activation.members, [&](const Member& member) {
+           return is_store_lost(map, member.node_id, member.store_id);
+         });
+}
+
 }  // namespace reckon

@@ -21,4 +21,8 @@ bool is_seal_quorum(const ClusterMap& map, const Activation& activation,
 // Returns whether the members that `map` shows as up are a seal quorum, if all have their state.
 bool has_up_seal_quorum(const ClusterMap& map, const Activation& activation);
 
+// Returns whether `map` shows the store of every member as lost, so that no seal quorum exists
+// until an operator restores one. False if `map` precedes `activation`.
+bool are_all_members_lost(const ClusterMap& map, const Activation& activation);
+
 }  // namespace reckon

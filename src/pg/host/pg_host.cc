@@ -185,7 +185,9 @@ Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
   }
   std::vector<PgView> views;
   for (const auto& barrier : barriers) {
-    if (Result<PgView> view = co_await barrier) views.push_back(std::move(*view));
+    Result<PgView> view = co_await barrier;
+    if (has_error_code(view, ErrorCode::PgLost)) co_return forward_error(view);
+    if (view) views.push_back(std::move(*view));
   }
   Result<ListResult> result = co_await list_from_views(request, std::move(views));
   RECKON_CO_RETURN_IF_ERROR(result);

@@ -58,6 +58,11 @@ void Peering::start_attempts() {
   tasks_.spawn(run_attempts());
 }
 
+bool Peering::is_pg_lost() const {
+  return has_read_record_ &&
+         are_all_members_lost(*context_.map, membership_.get_replica().get_record().writable);
+}
+
 void Peering::set_urgent(bool is_urgent) {
   if (is_urgent && !is_urgent_) delay_timer_.start(0s, delay_end_.get_callback());
   is_urgent_ = is_urgent;
@@ -143,6 +148,7 @@ Task<Result<void>> Peering::refresh_record() {
   }
   const Result<PgRecord> record = co_await context_.services.read_pg_record({get_pg()});
   RECKON_CO_RETURN_IF_ERROR(record);
+  has_read_record_ = true;
   membership_.apply_record(*record);
   co_return {};
 }

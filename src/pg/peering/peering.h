@@ -13,7 +13,13 @@ class Peering {
 
   // Makes attempts until it is stopped. Abandons any attempt in progress.
   void start_attempts();
-  void stop_attempts() { tasks_.cancel_all(); }
+  void stop_attempts() {
+    tasks_.cancel_all();
+    has_read_record_ = false;
+  }
+
+  // Returns whether the attempts have read the record, and all members of its activation are lost.
+  bool is_pg_lost() const;
 
   // Urgent attempts wait neither for the PeeringPacer nor behind attempts that are not urgent. The
   // setting outlasts stop_attempts().
@@ -62,6 +68,8 @@ class Peering {
   Membership& membership_;
   uint64_t attempt_count_ = 0;
   bool is_urgent_ = false;
+  // Since start_attempts(). Until then, a later activation than the known one may exist.
+  bool has_read_record_ = false;
   // Ends the latest wait for the pacer or the background window.
   Future<> delay_end_;
   Timer delay_timer_{context_.scheduler};

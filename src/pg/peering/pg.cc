@@ -97,6 +97,7 @@ void Pg::expedite_peering() {
 }
 
 void Pg::wait_for_change(Callback<Result<void>> on_done) {
+  if (peering_.is_pg_lost()) return on_done(make_peering_error());
   RECKON_COUNT_EVENT("pg_request_waited_for_peering");
   if (waiters_.empty()) expedite_peering();
   waiters_.push_back(std::move(on_done));
@@ -106,6 +107,14 @@ void Pg::wait_for_change(Callback<Result<void>> on_done) {
 }
 
 tl::unexpected<Error> Pg::make_peering_error() const {
+  if (peering_.is_pg_lost()) {
+    RECKON_COUNT_EVENT("pg_request_refused_as_lost");
+    const bool has_code = context_.map->get_feature_level() >= kRelease05FeatureLevel;
+    return make_error(has_code ? ErrorCode::PgLost : ErrorCode::Unavailable,
+                      "pg {} is lost: the disks of all its members were given up or replaced; see "
+                      "`reckon status`",
+                      id_);
+  }
   return make_error(ErrorCode::Unavailable, "pg {} is peering; see `reckon status`", id_);
 }
 

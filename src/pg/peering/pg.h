@@ -47,7 +47,7 @@ class Pg {
   void expedite_peering();
 
   // Expedites peering. Calls `on_done` when the pg starts to serve or its replica set changes, or
-  // with Unavailable after `activation_timeout`.
+  // with Unavailable after `activation_timeout`. Fails at once if the pg is lost.
   void wait_for_change(Callback<Result<void>> on_done);
 
   // Runs `task` for as long as this pg exists.
