@@ -18,8 +18,8 @@ const StrawNode* find_eligible_node(const ClusterMap& map, NodeId id) {
 
 // True if `left` is in the failure domains of `right` and has no worse a score for any pg.
 bool ranks_as_high(const StrawNode& left, const StrawNode& right) {
-  return left.weight >= right.weight && left.zone_index == right.zone_index && left.rack_key == right.rack_key &&
-         left.host_key == right.host_key;
+  return left.weight >= right.weight && left.zone_index == right.zone_index &&
+         left.rack_key == right.rack_key && left.host_key == right.host_key;
 }
 
 bool have_equal_nodes(const ClusterMap& left, const ClusterMap& right) {

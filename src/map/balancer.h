@@ -18,8 +18,9 @@ struct BalancePlan {
 // Returns the load of the fullest node.
 double compute_max_load(const ClusterMap& map);
 
-// Fits one correction per node, and accepts the imbalance between unequal zones. Places every pg up to 60 times (under 1 s for 32,768 pgs) and
-// uses floating point, so run it in the CLI and send the monitors its result.
+// Fits one correction per node, and accepts the imbalance between unequal zones. Places every pg up
+// to 60 times (under 1 s for 32,768 pgs) and uses floating point, so run it in the CLI and send the
+// monitors its result.
 BalancePlan plan_balance(const MapPointer& map);
 
 // Returns the successor of `map` with the `corrections` of a plan for it.

@@ -127,7 +127,8 @@ uint8_t select_format_version(const MapUpdateContent& content) {
 }
 
 Result<PackedContent> decode_packed_content(const Bytes& encoded) {
-  if (const auto version = static_cast<uint8_t>(encoded.view().front()); version > kMaxFormatVersion) {
+  if (const auto version = static_cast<uint8_t>(encoded.view().front());
+      version > kMaxFormatVersion) {
     return make_error(ErrorCode::MapConflict,
                       "a map update has format version {}, but this release reads at most {}; "
                       "upgrade this program",
@@ -149,7 +150,7 @@ MapUpdate encode_map_update(const MapUpdateContent& content) {
   PackedContent packed{.history = content.history};
   for (const MapDelta& delta : content.deltas) packed.deltas.push_back(pack_delta(delta));
   Envelope envelope{.format_version = select_format_version(content),
- .is_full_map = !content.deltas.empty() && content.deltas.front().is_full_map(),
+                    .is_full_map = !content.deltas.empty() && content.deltas.front().is_full_map(),
                     .body = encode(packed)};
   if (envelope.body.size() >= kMinCompressedSize) {
     Bytes compressed = compress_bytes(envelope.body);

@@ -11,7 +11,8 @@ Result<std::string> resolve_node_zone(const MapEditor& map, const NodeInfo& node
   for (const NodeInfo* const other : map.list_nodes()) {
     if (other->rack == node.rack && !other->zone.empty()) return other->zone;
   }
-  const auto pool = std::ranges::find(settings.pools, FailureDomain::Zone, &PoolInfo::failure_domain);
+  const auto pool =
+      std::ranges::find(settings.pools, FailureDomain::Zone, &PoolInfo::failure_domain);
   if (pool == settings.pools.end()) return {};
   return make_error(ErrorCode::InvalidArgument,
                     "node {} is the first of rack {:?} and names no zone, but pool {:?} spans "

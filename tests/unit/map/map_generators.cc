@@ -13,13 +13,14 @@ NodeInfo generate_node(NodeId id, uint32_t rack_count) {
                                                                {5, 1},
                                                                {1, UINT32_MAX}});
   const uint32_t rack_index = generate_index(rack_count);
-  return {.id = id,
-          .address = fmt::format("node{}:{}", id, generate_index(2)),
-          .rack = fmt::format("rack{}", rack_index),
-          .host = fmt::format("host{}", generate_index(3)),
-          .weight = weight,
-          .store_id = {1 + generate_index(2)},
-          .zone = fmt::format("zone{}", generate_index(8) == 0 ? generate_index(4) : rack_index % 3)};
+  return {
+      .id = id,
+      .address = fmt::format("node{}:{}", id, generate_index(2)),
+      .rack = fmt::format("rack{}", rack_index),
+      .host = fmt::format("host{}", generate_index(3)),
+      .weight = weight,
+      .store_id = {1 + generate_index(2)},
+      .zone = fmt::format("zone{}", generate_index(8) == 0 ? generate_index(4) : rack_index % 3)};
 }
 
 Result<void> set_node_and_zone(MapEditor& editor, const NodeInfo& node) {

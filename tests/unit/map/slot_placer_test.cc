@@ -19,7 +19,8 @@ size_t count_largest_domain(const ClusterMap& map, const SlotTargets& targets,
                             std::string NodeInfo::* label) {
   std::map<std::string, size_t> counts;
   size_t max_count = 0;
-  for (const NodeId id : targets) max_count = std::max(max_count, ++counts[map.find_node(id)->*label]);
+  for (const NodeId id : targets)
+    max_count = std::max(max_count, ++counts[map.find_node(id)->*label]);
   return max_count;
 }
 
