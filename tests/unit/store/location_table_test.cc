@@ -196,6 +196,55 @@ TEST_F(LocationTableTest, ObjectsOfADroppedPgAreAbsentAtOnce) {
   EXPECT_FALSE(harness_.try_read_object(kTestPg, dropped.key).value().info.exists());
 }
 
+TEST_F(LocationTableTest, CorruptEntriesOfTheCheckpointLeaveNoLocationAfterAnOverwrite) {
+  // Some of these records lie within one 256-byte unit of a LocationEntry's size.
+  constexpr Sequence kEntryCount = 20;
+  // Saving the table would start a checkpoint after the commit.
+  harness_.options.locations.min_saved_entry_count = SIZE_MAX;
+  const auto scrub_store = [&] {
+    const uint64_t count = harness_.get_store().get_statistics().completed_scrub_count;
+    harness_.get_store().start_scrub();
+    ASSERT_TRUE(harness_.run_until(
+        [&] { return harness_.get_store().get_statistics().completed_scrub_count > count; }, 1min));
+    harness_.run_for(100ms);
+  };
+  ASSERT_TRUE(harness_.restart_store());
+  std::vector<StoredObject> old_objects;
+  for (Sequence sequence = 1; sequence <= kEntryCount; ++sequence) {
+    old_objects.push_back(make_test_object(std::to_string(sequence), sequence, 16));
+    harness_.get_store().append_entry(kTestPg, make_test_entry(old_objects.back()));
+  }
+  scrub_store();
+  harness_.get_store().commit_entries(kTestPg, kEntryCount);
+  harness_.put_object("later", 16);
+  harness_.sync_changes();
+  harness_.close_store();
+  for (const auto& entry : std::filesystem::directory_iterator(harness_.options.directory)) {
+    if (!entry.path().filename().string().starts_with("segment-")) continue;
+    std::fstream file(entry.path());
+    const std::string contents(std::istreambuf_iterator<char>(file), {});
+    for (const StoredObject& object : old_objects) {
+      const size_t offset = contents.find(object.data.view());
+      if (offset != std::string::npos) file.seekp(offset).put(static_cast<char>(~contents[offset]));
+    }
+  }
+
+  restart_and_load();
+  ASSERT_EQ(count_events("corrupt_data_replayed"), kEntryCount);
+  for (Sequence sequence = 1; sequence <= kEntryCount; ++sequence) {
+    const StoredObject object = harness_.put_object(std::to_string(sequence), 16);
+    objects_[object.key] = object;
+  }
+  harness_.delete_object("later");
+  scrub_store();
+  EXPECT_EQ(count_events("scrub_missed_records"), 0);
+  for (const auto& [key, object] : objects_) {
+    const Result<StoredObject> header = harness_.read_object(kTestPg, key, {0, 0});
+    EXPECT_EQ(header.value().info.sequence, object.info.sequence);
+  }
+  expect_direct_reads();
+}
+
 TEST_F(LocationTableTest, ReadsAndCompactionOfOverwritesNeedNoLookupOnTheLoop) {
   create_store();
   restart_and_load();
