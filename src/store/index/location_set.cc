@@ -56,7 +56,8 @@ std::optional<LocationEntry> LocationEntry::from_location(uint32_t fingerprint,
   const bool is_relocated = is_relocation_segment(segment);
   const uint64_t number = is_relocated ? segment - kFirstRelocationSegment : segment;
   const uint8_t size_code = encode_size(location);
-  if (number >= kRelocationBit || offset >> kOffsetBitCount != 0 || size_code == 0) {
+  if (number >= kRelocationBit || offset >> kOffsetBitCount != 0 || size_code == 0 ||
+      location.header_size == 0) {
     return std::nullopt;
   }
   LocationEntry entry;

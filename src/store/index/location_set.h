@@ -21,7 +21,7 @@ class LocationEntry {
  public:
   static constexpr int kFingerprintBitCount = 24;
 
-  // Returns nothing if the segment number, offset or size of `location` is too large.
+  // Returns nothing if `location` is empty, or its segment number, offset or size is too large.
   static std::optional<LocationEntry> from_location(uint32_t fingerprint,
                                                     const RecordLocation& location);
 

@@ -165,7 +165,7 @@ std::optional<bool> ObjectIndex::has_location(PgId pg, std::string_view key,
 }
 
 void ObjectIndex::cache_row(PgId pg, const StoredObject& object, const RecordLocation& location) {
-  if (has_location(pg, object.key, location) != true) return;
+  if (has_location(pg, object.key, location) != true || is_row_buffered(pg, object.key)) return;
   const ObjectRow row{pg.index, get_generation(pg), object.info, location};
   index_.cache_value(make_object_row_key(pg.pool, object.key), encode_stored(row).view());
 }
@@ -175,7 +175,8 @@ bool ObjectIndex::is_visible(PoolId pool, const ObjectRow& row) const {
   return position != state_.pgs.end() && position->second.generation == row.generation;
 }
 
-Task<SequenceScan> ObjectIndex::scan_sequences(PgId pg, SequenceRange range, size_t max_count, RowPrefetcher prefetch_row) {
+Task<SequenceScan> ObjectIndex::scan_sequences(PgId pg, SequenceRange range, size_t max_count,
+                                               RowPrefetcher prefetch_row) {
   const Generation generation = get_generation(pg);
   if (generation == 0 || range.is_empty()) co_return {.remainder = {range.after, range.after}};
   const SequenceSelection selection{pg.pool, generation, range};

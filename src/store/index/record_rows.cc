@@ -35,27 +35,28 @@ bool RecordRows::check_liveness(LocatedRecord& located) {
                            : objects_.check_liveness(pg, object.key, located.location);
 }
 
-void RecordRows::move_row(LocatedRecord& original, const RecordLocation& location) {
-  if (const auto* const shard = std::get_if<log_record::InsertShard>(&original.record)) {
-    shards_.cache_row(*shard, original.location);
-    return shards_.apply_record(original.record, location);
+void RecordRows::cache_row(LocatedRecord& located) {
+  if (const auto* const shard = std::get_if<log_record::InsertShard>(&located.record)) {
+    return shards_.cache_row(*shard, located.location);
   }
+  objects_.cache_row(*find_record_pg(located.record), *find_record_object(located.record),
+                     located.location);
+}
+
+void RecordRows::move_row(LocatedRecord& original, const RecordLocation& location) {
+  cache_row(original);
   const PgId pg = *find_record_pg(original.record);
-  const StoredObject& object = *find_record_object(original.record);
-  objects_.cache_row(pg, object, original.location);
-  objects_.insert_version(pg, object, location);
+  if (pg.is_shard_set()) return shards_.apply_record(original.record, location);
+  objects_.insert_version(pg, *find_record_object(original.record), location);
 }
 
 void RecordRows::mark_corrupt(LocatedRecord& located) {
   const PgId pg = *find_record_pg(located.record);
   const StoredObject& object = *find_record_object(located.record);
-  if (const auto* const shard = std::get_if<log_record::InsertShard>(&located.record)) {
-    shards_.cache_row(*shard, located.location);
-    return shards_.mark_corrupt(pg, object.info.sequence, located.location.position);
-  }
-  objects_.cache_row(pg, object, located.location);
+  const LogPosition position = located.location.position;
+  if (pg.is_shard_set()) return shards_.mark_corrupt(pg, object.info.sequence, position);
   const std::optional<ObjectRow> row = objects_.find_row(pg, object.key);
-  if (row && row->has_record() && row->location.position == located.location.position) {
+  if (row && row->has_record() && row->location.position == position) {
     objects_.mark_corrupt(pg, object.key);
   }
 }

@@ -16,9 +16,11 @@ class RecordRows {
   void prefetch_liveness(LocatedRecord& located, Callback<> on_ready);
   // Returns whether a visible row refers to the record.
   bool check_liveness(LocatedRecord& located);
+  // Puts the row of a live record in the cache of the index. Its header must have been verified.
+  void cache_row(LocatedRecord& located);
   // Makes the row of the live record `original` refer to its copy at `location`.
   void move_row(LocatedRecord& original, const RecordLocation& location);
-  // Has no effect unless a visible row refers to the record's position.
+  // Has no effect unless a visible row refers to the record's position. A lookup.
   void mark_corrupt(LocatedRecord& located);
 
  private:

@@ -131,7 +131,8 @@ void ShardIndex::cache_row(const log_record::InsertShard& record, const RecordLo
   const Sequence version = record.object.info.sequence;
   // Only the index knows which row has a mark.
   if (get_contents(record.pg).corrupt_count > 0 ||
-      has_location(record.pg, version, location) != true) {
+      has_location(record.pg, version, location) != true ||
+      index_.is_value_buffered(make_row_key(record.pg, version))) {
     return;
   }
   index_.cache_value(make_row_key(record.pg, version),

@@ -74,6 +74,7 @@ uint64_t RecordRelocator::relocate_if_live(LocatedRecord& record, const Bytes& c
   if (!state_.rows.check_liveness(record)) return 0;
   const std::optional<Bytes> data = verify_record_data(contents, record.location);
   if (!data) {
+    state_.rows.cache_row(record);
     state_.rows.mark_corrupt(record);
     has_found_corrupt_data_ = true;
     return 0;

@@ -82,6 +82,7 @@ Task<bool> ScrubPass::scrub_segment(SegmentNumber number) {
         state_.statistics.scrubbed_bytes += location.data_size;
       } else {
         co_await wait_for_mark_capacity();
+        state_.rows.cache_row(record);
         state_.rows.mark_corrupt(record);
       }
     }
