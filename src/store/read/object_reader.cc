@@ -10,6 +10,10 @@ namespace {
 // A frame does not copy such data, so its transport runs the check.
 constexpr size_t kMinDeferredSize = 128 * kKiB;
 
+bool is_content(const ObjectInfo& info) {
+  return info.kind == ObjectKind::Inline && !info.is_coded();
+}
+
 ByteRange clamp_range(ByteRange range, uint64_t size) {
   const uint64_t length = std::min(range.length, size - std::min(range.offset, size));
   if (length == 0 || length > range.length_limit) return {0, 0};
@@ -25,8 +29,7 @@ ByteRange expand_to_blocks(ByteRange range, uint64_t size) {
 }  // namespace
 
 ByteRange select_data_range(const ObjectInfo& info, ByteRange range, uint64_t data_size) {
-  const bool is_content = info.kind == ObjectKind::Inline && !info.is_coded();
-  return clamp_range(is_content ? range : ByteRange(), data_size);
+  return clamp_range(is_content(info) ? range : ByteRange(), data_size);
 }
 
 void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
@@ -91,8 +94,9 @@ void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
   const Bytes* const record =
       is_cacheable(read, source) ? state_.record_cache.find_record(location.position) : nullptr;
   if (record == nullptr) return start_log_read(std::move(read), source);
-  const bool is_deferred =
-      verification == Verification::Deferrable && range.length >= kMinDeferredSize;
+  // A node interprets manifests and locators itself, so only content is left to a sender.
+  const bool is_deferred = verification == Verification::Deferrable && is_content(row.info) &&
+                           range.length >= kMinDeferredSize;
   if (!is_deferred || !try_deferred_read(read, *record))
     start_cached_read(std::move(read), *record);
 }

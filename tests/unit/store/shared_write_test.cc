@@ -108,6 +108,17 @@ TEST_F(SharedWriteTest, DeferredCheckFindsDamageInTheCacheAndEvictsIt) {
   EXPECT_TRUE(get_store().list_corrupt_objects(10).empty());
 }
 
+TEST_F(SharedWriteTest, VerificationOfALargeManifestIsNeverDeferred) {
+  StoredObject manifest = make_test_object("key", 1, 300'000);
+  manifest.info.kind = ObjectKind::Manifest;
+  commit_object(manifest);
+  sync_changes();
+  ASSERT_TRUE(has_object(manifest) && has_object(manifest));
+  const_cast<char*>(try_read_object(kTestPg, manifest.key)->data.data())[200'000] ^= 1;
+  ASSERT_EQ(get_store().get_statistics().object_cache_hit_count, 1);
+  EXPECT_TRUE(try_read_object(kTestPg, manifest.key, {.length = 0}) == manifest);
+}
+
 TEST_F(SharedWriteTest, ReadBeyondItsLengthLimitDoesNotReadTheLog) {
   const StoredObject object = commit_object(make_pooled_object(0, 300'000, /*metadata_size=*/9));
   sync_changes();
