@@ -1,0 +1,75 @@
+# I/O threads, and fewer passes over large objects
+
+## Problem
+
+In release 0.4 (405c2df), a replicated put kept the event loops busy for 2.4 ms per MiB, so a node process saturated at about
+1.2 GB/s of log. Transfer threads took a connection only for what its socket could move at once, and about half of the socket and
+cipher work fell back to the loop. The loop also checksummed each object, copied it into the log's buffer, and verified each read.
+One process served 5 GB/s of cached gets. Removing any single cost had gained 10 to 30%.
+
+## Design
+
+| Part | Choice | Rejected, and why |
+|---|---|---|
+| Threads | One pool for each loop, with one epoll set and one fair queue. Any thread runs any step, and a thread starts when a step finds all others busy. | A fixed thread for each connection: a few replication connections would not balance, and each thread would need its own fair queue. A pool for each transport: a load generator has thousands. |
+| Ownership | The loop offloads each direction separately: sending until the queue is empty, and receiving until the frame is complete. | Threads that also read headers save one wakeup a frame, but would read a body before the receive budget had admitted it, and deliver requests before the backpressure of their replies is known. |
+| Waiting | `SO_RCVLOWAT` of up to 512 KiB | Waking for each packet |
+| Checksums of a put | The receiving thread decodes the complete frame and computes them while it is in the CPU's cache. They are attached to the buffer and found by address, so they cannot be stale. | A pass for each TLS record: blocks start at the object's data, whose offset is unknown until the message is decoded. A field in the entry: any code that replaced the data and forgot the field would corrupt every replica. |
+| Log write | `writev` of the received buffer. A direct write needs the data at the same offset in a sector on disk and in memory, so `AppendEntry` has a padding field, which release 0.4 skips. It costs 0.3% of 667 kB. | Aligning at receipt: the log offset is unknown then. |
+| Buffers | First fit in 256 MiB of huge pages, released when idle | One huge page for each buffer, which would multiply the memory of small frames by up to 16 |
+| Uncached reads | A blocking thread reads and checksums. The loop compares the checksums, so a corrupt copy is still replaced by another holder's within the request. | Verifying during the send would save a pass, but each corrupt object would close a connection. |
+| Cached reads | The sender verifies each piece just before it encrypts it. Internal callers get verified bytes. | Verifying only at insertion, which would not notice damage in memory |
+
+## First version
+
+`profile_load`-style closed loops on an idle 32-vCPU Zen 3 guest, with load generators on the same guest. Each cell is the median of three
+alternating runs of 2 s: MiB/s, then the nodes' CPU time and their loops' time in us per MiB. Objects have 667 kB, or 1 MiB on six nodes.
+This version (8180eb2) verified a cache hit on a separate thread, before the reply.
+
+| Load | Release 0.4 | First version | With one change |
+|---|---|---|---|
+| Cached get, one node | 4,818; 819; 208 | 6,360; 1,264; 120 | No verification: 7,872; 1,161; 94. Verification on the loop: 5,190; 1,110; 192. |
+| Cached get, six nodes | 9,518; 1,426; 321 | **8,662**; 1,583; 167 | No verification: 9,920; 1,271; 125. That, and 3 threads: 10,398; 1,206; 104. That with 16, and none in clients: 8,089; 1,007; 103. |
+| Uncached get, three nodes | 2,190; 1,297; 371 | 2,599; 1,383; 224 | |
+| Put on tmpfs, three nodes | 1,179; 7,540; 2,375 | 1,407; 7,050; 975 | No low watermark: 1,370; 7,640; 1,030, with 29 sleeps per MiB instead of 20 |
+| Put on tmpfs, six nodes | 2,094; 9,004; 2,668 | 2,318; 7,989; 961 | |
+| Put on disk, three nodes | 985; 5,044; 2,366 | 937; 4,555; 827 | |
+
+**We expected less CPU time, and got almost none.** The copy into the log had been 4% of a put, and the handoffs took back most of what
+the passes saved: in this guest a sleep and its wakeup cost about 35 us, and the woken thread starts with cold caches.
+
+On 60 nodes of 4-core virtual machines, with independent clients at 4,000 uncached `video-real` operations a second, that version lowered
+the loops' time from 0.385 to 0.285 s a second, but not the nodes' CPU time (59 and 56% of a core against 56 and 54%), and the
+read p50 rose by 1 ms. An operation there took 1.7 sends and 0.73 handshakes.
+
+Four changes followed:
+
+| Change | Evidence |
+|---|---|
+| A cache hit is verified by its sender | The separate pass made six nodes slower than release 0.4. "No verification" above bounds the gain. |
+| A write that waits for its segment also requests the next one | With idle loops, puts on tmpfs gained only 19%. Allocating a segment took longer than filling half of one. Not measured alone. |
+| A read whose data is omitted does not read its header | A client that asks by datagram or on a busy connection caused two disk reads for each large get. Not measured alone. |
+| A frame that is alone is sent on the loop | At 400 uncached gets a second on a busy Zen 4 guest: 1,038 and 1,111 us per MiB against 1,185 and 1,188, and 7.8 sleeps against 10. Release 0.4 took 1,027 and 1,040. |
+
+## What stands in the way
+
+The target was 0.6 times the CPU time of release 0.4. These are the first version's profiles on the Zen 3 guest, in us per MiB:
+
+| Load | Cipher | TCP, with its copies | tmpfs | Handoffs | Copies and checksums | Rest | Total |
+|---|---|---|---|---|---|---|---|
+| Replicated put on tmpfs | 1,880 | 1,720 | 2,000 | 710 | 480 | 790 | 7,580 |
+| Cached get, without verification | 390 | 520 | | 90 | 190 | 120 | 1,310 |
+
+The cipher, TCP and the file system take 5,600 of the put, which is 0.74 times release 0.4's total, and no change in this design reduces them.
+intel-ipsec-mb 1.3 has no AES-GCM with 256-bit VAES, and kTLS and `MSG_ZEROCOPY` need a real network card. What remains is the
+handoffs, at 13 sleeps for a put, and the cold caches that they cause.
+
+## Reusing segments was not built
+
+Overwriting a removed segment's file would save the zero fill of small batches, and the allocation of new blocks. Replay would be
+safe, because a record's checksum covers its segment number. Two things stand in the way:
+
+- `node extract` takes zeros after the last record as proof that the end of a log is not damaged. The old records of a reused file
+  look like damage. A zero sector after each write would cost what reuse saves, so the extractor would have to verify the remainder
+  under the file's former number.
+- A store that grows with large objects frees no segment, so the loads above would not change.
