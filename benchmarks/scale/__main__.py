@@ -95,7 +95,7 @@ def create_parser() -> argparse.ArgumentParser:
                  client_count=19_000, object_count=1000, rate=4000, duration_s=3,
                  node_core_count=2)
     add_scenario("client-startup", overload.measure_client_startup, node_count=100, pg_count=4096,
-                 object_count=100, rate=100, duration_s=1, node_core_count=10)
+                 object_count=1000, rate=40_000, duration_s=2, node_core_count=9)
     add_scenario("cold-connection", overload.measure_cold_connection, node_count=100,
                  client_count=4000, object_count=5000, rate=300, duration_s=10)
     return root

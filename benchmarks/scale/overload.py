@@ -11,12 +11,13 @@ from .checked_load import WARM_UP_S, CheckedLoad
 from .costs import run_steady_load
 from .large_cluster import BASE_PORTS, LargeCluster, start_cluster
 from .options import Options, Report
-from .usage import UsageMeter, measure_footprint
+from .usage import UsageMeter, measure_footprint, read_cpu_seconds
 
 PEAK_DURATION_S = 4
 RECOVERY_DURATION_S = 7
 # Keeps each bench process below the descriptor limit, with connections to the monitors too.
 POOLS_PER_PROCESS = 4750
+STARTUP_PROCESS_COUNT = 10
 UNTIL_STOPPED_S = 3600
 PROBE_RATE = 1000
 # Leaves the load and the probe time to start and to preload their objects.
@@ -74,18 +75,36 @@ def count_handshakes(cluster: LargeCluster, daemons: list[Daemon]) -> int:
 
 
 def measure_client_startup(options: Options) -> Report:
-    """The time until clients that start at once, each with its own connections, have a map."""
+    """The latency and the monitors' work while independent clients start at once, with no map."""
     with start_cluster(options) as cluster:
+        start_time = time.time() + 2 * START_DELAY_S
+        share = replace(options, client_count=options.client_count // STARTUP_PROCESS_COUNT,
+                        rate=options.rate // STARTUP_PROCESS_COUNT)
+        loads = [CheckedLoad(cluster, share, "--cold-start", f"--start-time={start_time}",
+                             "--threads=2", has_final_read=False)
+                 for _ in range(STARTUP_PROCESS_COUNT)]
+        time.sleep(start_time - time.time() - 1.2)
         initial_count = count_handshakes(cluster, cluster.monitors)
         meter = UsageMeter(cluster)
-        loads = start_separate_clients(cluster, options)
-        reports = [load.wait_and_check() for load in loads]
+
+        def measure_monitor_cpu(duration_s: float) -> float:
+            pids = [cluster.get_pid(monitor) for monitor in cluster.monitors]
+            initial_s = sum(map(read_cpu_seconds, pids))
+            time.sleep(duration_s)
+            return sum(map(read_cpu_seconds, pids)) - initial_s
+
+        idle_cpu_s = measure_monitor_cpu(1) * WARM_UP_S
+        start_cpu_s = measure_monitor_cpu(WARM_UP_S) - idle_cpu_s
+        for load in loads:
+            load.wait_and_check()
+        reads = [load.report["read"] for load in loads]
         return {
-            "startup_s": max(load.report["startup_s"] for load in loads),
-            "error_count": sum(report["error_count"] for report in reports),
-            "monitor_handshake_count": count_handshakes(cluster, cluster.monitors) - initial_count,
-            "full_map_count": cluster.sum_metrics(cluster.nodes)["reckon_node_full_maps_total"],
             "marked_down": meter.get_report()["marked_down"],
+            "monitor_cpu_us_per_client": round(1e6 * start_cpu_s / options.client_count),
+            "error_count": sum(load.report["error_count"] for load in loads),
+            "monitor_handshake_count": count_handshakes(cluster, cluster.monitors) - initial_count,
+            "read_p99_ms": max(read["p99_ms"] for read in reads),
+            "read_max_ms": max(read["max_ms"] for read in reads),
         }
 
 

@@ -42,10 +42,8 @@ Observations AttemptObserver::observe(const ReplicaSet& nodes, PgId pg) const {
     }
     if (history_.attempts.empty() && target.rank == TargetRank::Ready && !target.has_failed) break;
     for (const Attempt& attempt : history_.attempts) {
-      if (!attempt.is_pending || attempt.path.node != node) continue;
-      target.is_stalled = transport.is_stalled(attempt.connection);
-      if (!observations.transferring_connection && transport.is_transferring(attempt.connection)) {
-        observations.transferring_connection = attempt.connection;
+      if (attempt.is_pending && attempt.path.node == node) {
+        target.is_stalled = transport.is_stalled(attempt.connection);
       }
     }
   }

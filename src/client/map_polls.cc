@@ -114,7 +114,7 @@ void MapTracker::poll_monitor(Poll poll) {
   ++context_.counters.monitor_request_count;
   call = std::make_unique<MonitorCall>(context_, monitor);
   context_.datagrams.renew_ticket(monitor, poll.send_time);
-  if (!routing_map_) schedule_seed_request(*call, monitor, durations::kSeedRequestDelay);
+  if (!routing_map_) schedule_seed_request(*call, monitor);
   context_.messenger.call(monitor, BootstrapRequest{stamp_}, {kPollCallTimeout},
                           call->guard.bind([this, poll = std::move(poll)](
                                                Result<BootstrapRequest::Reply> reply) mutable {
@@ -126,14 +126,16 @@ void MapTracker::poll_monitor(Poll poll) {
 }
 
 // A datagram costs a monitor a small part of a handshake, which it skips for a closed connection.
-void MapTracker::schedule_seed_request(MonitorCall& call, const Destination& monitor,
-                                       Duration delay) {
+// It is not repeated, because the repetitions would queue before the other clients' requests.
+void MapTracker::schedule_seed_request(MonitorCall& call, const Destination& monitor) {
   const auto is_connected = [this, monitor] {
     return context_.messenger.get_transport().is_connected(monitor, Channel::Data);
   };
-  if (delay > durations::kMaxTimeout) return;
-  call.seed_timer.start(delay, [this, &call, monitor, delay, is_connected] {
+  call.seed_timer.start(durations::kSeedRequestDelay, [this, &call, monitor, is_connected] {
     if (is_connected()) return;
+    // The handshake is late because of this process.
+    if (context_.messenger.get_transport().get_handshake_delay() > 0s)
+      return schedule_seed_request(call, monitor);
     context_.datagrams.request_seeds(
         monitor.address, context_.scheduler.get_time(),
         call.guard.bind([this, is_connected](const datagram::SeedRequest::Reply& reply) {
@@ -145,7 +147,6 @@ void MapTracker::schedule_seed_request(MonitorCall& call, const Destination& mon
           monitor_calls_.clear();
           poll_seeds(reply.seeds);
         }));
-    schedule_seed_request(call, monitor, 2 * delay);
   });
 }
 

@@ -101,8 +101,8 @@ class MapTracker {
   void poll_on_connection(Poll poll);
   void handle_node_reply(Poll& poll, const Result<ReplyHeader>& reply);
   void poll_monitor(Poll poll);
-  // After `delay`, asks `monitor` by datagram for storage nodes, unless `call` has its connection.
-  void schedule_seed_request(MonitorCall& call, const Destination& monitor, Duration delay);
+  // Asks `monitor` by datagram for storage nodes, unless `call` soon has its connection.
+  void schedule_seed_request(MonitorCall& call, const Destination& monitor);
   // Asks the first of `seeds` for the map, and then the others in turn.
   void poll_seeds(const std::vector<BootstrapRequest::Seed>& seeds);
   void poll_through_monitor(const Destination& monitor, NodeId node);

@@ -54,7 +54,7 @@ void Operation::mark_finished() {
 void Operation::resume(Payer granted) {
   const boost::intrusive_ptr<Operation> self = self_;
   const MonotonicTime time = session_->context.scheduler.get_time();
-  extend_deadline_during_transfer(time);
+  record_transfers(time);
   if (std::optional<Error> error = find_final_error(time, granted)) {
     if (history_.kind == RequestKind::Mutation && may_have_executed()) {
       RECKON_COUNT_EVENT("client_outcome_unknown");
@@ -106,7 +106,8 @@ Observations Operation::observe(MonotonicTime time) {
   const ReplicaSet nodes = get_current_targets(&pg);
   Observations observations = observer.observe(nodes, pg);
   if (history_.attempts.empty()) return observations;
-  if (observations.transferring_connection) cancel_transfers(*observations.transferring_connection);
+  if (const Attempt* const kept = find_transfer(history_, observations))
+    cancel_transfers(kept->connection);
   bool is_outdated = false;
   for (const AttemptTarget& target : observations.targets) {
     is_outdated |=
@@ -215,19 +216,19 @@ void Operation::cancel_transfers(ConnectionId kept_connection) {
 }
 
 // The chunks of a window share the link, so each may have to wait for all the others.
-void Operation::extend_deadline_during_transfer(MonotonicTime time) {
+void Operation::record_transfers(MonotonicTime time) {
+  const ClientContext& context = session_->context;
+  for (Attempt& attempt : history_.attempts) {
+    attempt.is_transferring =
+        attempt.is_pending && context.messenger.get_transport().is_transferring(attempt.connection);
+  }
   // After a node's refusal, the link is not what delays the operation. A full link causes the other
   // errors too, since it starves some connections and their handshakes.
   if (transfer_timeout_ == 0s ||
       (last_error_ && !is_unanswered(Result<void>(tl::unexpected(*last_error_))))) {
     return;
   }
-  const ClientContext& context = session_->context;
-  const auto is_transferring = [&](const Attempt& attempt) {
-    return attempt.is_pending &&
-           context.messenger.get_transport().is_transferring(attempt.connection);
-  };
-  if (std::ranges::any_of(history_.attempts, is_transferring)) {
+  if (std::ranges::any_of(history_.attempts, &Attempt::is_transferring)) {
     get_window().record_transfer(time);
   } else if (!permit_.is_waiting() || !get_window().is_delayed_by_transfer(time)) {
     return;

@@ -121,7 +121,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void close_stalled_connections(Duration duration);
   // Ends the transfers of a large read's pending attempts, except that of `kept_connection`.
   void cancel_transfers(ConnectionId kept_connection = {});
-  void extend_deadline_during_transfer(MonotonicTime time);
+  // Also extends the deadline.
+  void record_transfers(MonotonicTime time);
   // The timer fires by the deadline at the latest.
   void start_timer(MonotonicTime wake_time, MonotonicTime time);
 

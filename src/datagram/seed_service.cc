@@ -10,13 +10,16 @@ namespace {
 
 // Keeps the cost of a request independent of the number of nodes.
 constexpr int kMaxSeedDrawCount = 16;
+// The handshake queue is briefly empty between two batches of accepted connections.
+constexpr Duration kBacklogLifetime = 100ms;
 
 }  // namespace
 
-SeedService::SeedService(Scheduler& scheduler, DatagramHost& host, KeyLookup key_lookup,
+SeedService::SeedService(Scheduler& scheduler, Transport& transport, KeyLookup key_lookup,
                          std::function<MapPointer()> get_map)
     : scheduler_(scheduler),
-      host_(host),
+      transport_(transport),
+      host_(transport.get_datagram_host()),
       key_lookup_(std::move(key_lookup)),
       get_map_(std::move(get_map)) {}
 
@@ -30,6 +33,9 @@ void SeedService::listen(const Address& address) {
 }
 
 void SeedService::handle_datagram(const UdpEndpoint& source, std::string_view datagram) {
+  const MonotonicTime time = scheduler_.get_time();
+  if (transport_.get_handshake_delay() > 0s) backlog_time_ = time;
+  if (backlog_time_ < time - kBacklogLifetime) return;
   const std::optional<Fragment> fragment = parse_fragment(datagram);
   const MapPointer map = get_map_();
   if (!map || !fragment || fragment->common.kind != DatagramKind::Request ||

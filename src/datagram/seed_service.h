@@ -23,11 +23,12 @@ struct SeedRequest {
   std::string padding = std::string(400, ' ');
 };
 
-// Answers the SeedRequests that reach a monitor's port, and ignores all other datagrams.
+// Answers the SeedRequests that reach a monitor's port while handshakes wait for the monitor.
+// Without a backlog, the client's connection is the shorter way.
 class SeedService {
  public:
   // `get_map` may return null.
-  SeedService(Scheduler& scheduler, DatagramHost& host, KeyLookup key_lookup,
+  SeedService(Scheduler& scheduler, Transport& transport, KeyLookup key_lookup,
               std::function<MapPointer()> get_map);
   SeedService(const SeedService&) = delete;
   ~SeedService() { host_.set_receiver(nullptr); }
@@ -40,9 +41,12 @@ class SeedService {
   SeedRequest::Reply draw_seeds(const ClusterMap& map);
 
   Scheduler& scheduler_;
+  const Transport& transport_;
   DatagramHost& host_;
   const KeyLookup key_lookup_;
   const std::function<MapPointer()> get_map_;
+  // When a request last found waiting handshakes.
+  MonotonicTime backlog_time_ = MonotonicTime::min();
 };
 
 }  // namespace reckon::datagram

@@ -220,7 +220,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   paxos::Replica replica_;
   const MonitorContext context_;
   MapPublisher publisher_;
-  datagram::SeedService seeds_{context_.scheduler, messenger_.get_transport().get_datagram_host(),
+  datagram::SeedService seeds_{context_.scheduler, messenger_.get_transport(),
                                [this](std::string_view name) { return find_key(name); },
                                [this] { return state_.get_map(); }};
   RelayLimiter relay_limiter_;

@@ -28,6 +28,8 @@ struct Attempt {
   MonotonicTime send_time;
   // Later than `send_time` once a probe has followed the request on its connection.
   MonotonicTime probe_time = send_time;
+  // A large frame makes progress on its connection.
+  bool is_transferring = false;
   bool is_pending = true;
   // Its connection has been closed, which says nothing about its node.
   bool is_cancelled = false;

@@ -257,7 +257,7 @@ struct Policy {
   }
 
   AttemptAction decide_action() const {
-    if (observed.transferring_connection) return {.wake_time = time + observed.reply_timeout};
+    if (find_transfer(history, observed)) return {.wake_time = time + observed.reply_timeout};
     const AttemptTarget* const target = select_target();
     if (target && is_first_attempt(*target)) {
       const bool have_failed = std::ranges::all_of(observed.targets, &AttemptTarget::has_failed);
@@ -296,7 +296,7 @@ AttemptFault diagnose_link(const AttemptHistory& history, const Observations& ob
   const PathAttempts attempts = policy.find_attempts(target);
   const Attempt* const attempt = attempts.latest_pending;
   // A node that answers other requests is busy, or the request waits for its pg.
-  if (!attempt || attempt->is_relayed() || observations.transferring_connection ||
+  if (!attempt || attempt->is_relayed() || find_transfer(history, observations) ||
       policy.time < policy.get_overdue_time(*attempts.oldest_pending) ||
       target.last_reply_time >= policy.time - observations.reply_timeout / 2) {
     return AttemptFault::None;
@@ -314,7 +314,7 @@ AttemptFault diagnose_link(const AttemptHistory& history, const Observations& ob
 
 PermitUse decide_permit_use(const AttemptHistory& history, const Observations& observations) {
   const Policy policy{history, observations};
-  if (observations.transferring_connection) return PermitUse::Keep;
+  if (find_transfer(history, observations)) return PermitUse::Keep;
   if (!policy.awaits_reply()) return PermitUse::Release;
   const Attempt& attempt = history.attempts.back();
   if (attempt.payer == Payer::Window && policy.time < policy.get_overdue_time(attempt)) {
@@ -326,6 +326,17 @@ PermitUse decide_permit_use(const AttemptHistory& history, const Observations& o
     return PermitUse::Release;
   }
   return age >= kStep ? PermitUse::KeepAndShrinkWindow : PermitUse::Keep;
+}
+
+const Attempt* find_transfer(const AttemptHistory& history, const Observations& observations) {
+  const auto attempt = std::ranges::find_if(history.attempts, [&](const Attempt& item) {
+    const auto is_target = [&](const AttemptTarget& target) {
+      return target.path.node == item.path.node;
+    };
+    return item.is_pending && item.is_transferring &&
+           std::ranges::any_of(observations.targets, is_target);
+  });
+  return attempt == history.attempts.end() ? nullptr : &*attempt;
 }
 
 const Attempt* find_pending_attempt(const AttemptHistory& history, const Observations& observations,

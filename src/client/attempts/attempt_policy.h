@@ -50,8 +50,6 @@ struct Observations {
   bool uses_relays = false;
   // Large replies have recently been transferred twice.
   bool is_budget_overdrawn = false;
-  // A large frame makes progress on this connection, of a pending attempt to a target.
-  std::optional<ConnectionId> transferring_connection;
   bool is_poll_due = true;
   // Only in a cut-off: some monitor has not been polled for durations::kMonitorPollInterval.
   bool is_monitor_due = false;
@@ -99,6 +97,9 @@ AttemptFault diagnose_link(const AttemptHistory& history, const Observations& ob
 enum class PermitUse : uint8_t { Keep, KeepAndShrinkWindow, Release };
 
 PermitUse decide_permit_use(const AttemptHistory& history, const Observations& observations);
+
+// Returns the oldest attempt to a target whose transfer makes progress, or null.
+const Attempt* find_transfer(const AttemptHistory& history, const Observations& observations);
 
 // Returns the latest pending attempt on the current path to `target`, or null.
 const Attempt* find_pending_attempt(const AttemptHistory& history, const Observations& observations,

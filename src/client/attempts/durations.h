@@ -8,7 +8,7 @@
 
 namespace reckon::durations {
 
-// The bound of P9, from which all but the last three values follow.
+// The bound of P9, from which the values up to kSeedRequestDelay follow.
 inline constexpr Duration kServiceBound = 5s;
 
 // A client without credit transmits once in this interval. The longest search for a path has five
@@ -28,7 +28,6 @@ inline constexpr Duration kOutage = 4 * kStep;
 inline constexpr Duration kMonitorPollInterval = kServiceBound - kOutage;
 
 // A starting client without a connection to its monitor after this long asks it for storage nodes.
-// The interval then doubles.
 inline constexpr Duration kSeedRequestDelay = kStep / 10;
 
 // The first back-off.

@@ -50,6 +50,11 @@ struct PolicyInput {
     observations.targets[0].*field = value;
     return *this;
   }
+  // The first attempt makes progress.
+  PolicyInput transfer() {
+    history.attempts.front().is_transferring = true;
+    return *this;
+  }
   PolicyInput at(Duration offset) {
     observations.time = kStartTime + offset;
     return *this;
@@ -234,16 +239,10 @@ TEST(AttemptPolicy, Repetitions) {
            .at(100ms),
        "send 0 on budget until 200"},
       {"large body", make_large_put().send(0, 0s).query(2s).at(2s), "probe 0 on budget"},
-      {"transfer",
-       make_large_put().send(0, 0s).at(9s).set(&Observations::transferring_connection,
-                                               ConnectionId{1}),
-       "wait until 9100"},
+      {"transfer", make_large_put().send(0, 0s).at(9s).transfer(), "wait until 9100"},
       {"transfer beside a relay",
-       make_large_put()
-           .send(0, 0s)
-           .at(1s)
-           .set(&Observations::transferring_connection, ConnectionId{1})
-           .set(&AttemptTarget::path, make_relayed_path(1)),
+       make_large_put().send(0, 0s).at(1s).transfer().set(&AttemptTarget::path,
+                                                          make_relayed_path(1)),
        "wait until 1100"},
   });
 }
@@ -311,8 +310,7 @@ TEST(AttemptPolicy, PermitUse) {
   const std::vector<PolicyRow<PermitUse>> rows = {
       {"not overdue", overtaken().at(99ms), PermitUse::Keep},
       {"overtaken", overtaken().at(100ms), PermitUse::Release},
-      {"transfer", overtaken().at(9s).set(&Observations::transferring_connection, ConnectionId{1}),
-       PermitUse::Keep},
+      {"transfer", overtaken().at(9s).transfer(), PermitUse::Keep},
       {"refused", sent().fail(ErrorCode::Unavailable, 1ms).at(1ms), PermitUse::Release},
       {"nothing is answered", sent().at(499ms), PermitUse::Keep},
       {"long silence", sent().at(500ms), PermitUse::KeepAndShrinkWindow},

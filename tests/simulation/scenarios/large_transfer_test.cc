@@ -1,0 +1,81 @@
+// Which members a client reads a large object from, and that it transfers the data once.
+
+#include <gtest/gtest.h>
+
+#include "simulation/checks/checked_cluster.h"
+#include "simulation/scenarios/frame_holds.h"
+
+namespace reckon::simulation {
+namespace {
+
+class LargeTransfer : public testing::Test {
+ protected:
+  LargeTransfer() {
+    cluster.get_network().add_frame_observer([this](const SentFrame& sent) {
+      if (sent.frame.get_body_size() < kMinBulkSize) return;
+      if (sent.frame.type == ReadRequest::kType) ++reply_counts[sent.source];
+      if (sent.frame.type == MutateRequest::kType) ++body_count;
+    });
+  }
+
+  Future<Result<Version>> start_put(size_t size_bytes) {
+    return cluster.get_history().put_object(writer, {"key"}, size_bytes);
+  }
+  Result<Object> get_object(SimulatedClient& reader) {
+    return cluster.wait_for(cluster.get_history().get_object(reader, {"key"}));
+  }
+
+  std::map<const SimulatedMachine*, int> reply_counts;
+  int body_count = 0;
+  CheckedCluster cluster{/*seed=*/1,
+                         {.store = {.index_kind = IndexKind::Memory,
+                                    .min_segment_bytes = 16 * kMiB,
+                                    .max_segment_bytes = 16 * kMiB},
+                          .client = {.uses_datagrams = true}},
+                         /*durability_check_fraction=*/0};
+  FrameHolds holds{cluster.get_network()};
+  SimulatedClient& writer = cluster.add_client();
+};
+
+// The parameter is the size of the object, which has one inline version or two chunks.
+class HotObject : public LargeTransfer, public testing::WithParamInterface<size_t> {};
+
+TEST_P(HotObject, ClientsThatReadItOnceUseEveryMember) {
+  constexpr int kReaderCount = 60;
+  ASSERT_TRUE(cluster.wait_for(start_put(GetParam())));
+  for (int index = 0; index < kReaderCount; ++index) ASSERT_TRUE(get_object(cluster.add_client()));
+  ASSERT_EQ(reply_counts.size(), 3);
+  for (const auto& [machine, count] : reply_counts) EXPECT_GE(count, kReaderCount / 6);
+}
+
+INSTANTIATE_TEST_SUITE_P(, HotObject, testing::Values(kMiB, 2 * kMiB));
+
+TEST_F(LargeTransfer, ReadClosesTheConnectionOfTheAttemptThatHasLost) {
+  ASSERT_TRUE(cluster.wait_for(start_put(kMiB)));
+  const SimulatedMachine* slow_machine = nullptr;
+  cluster.get_network().set_frame_filter([&](const SentFrame& sent) {
+    const bool is_first_large_reply = slow_machine == nullptr && sent.frame.get_body_size() > kMiB;
+    if (is_first_large_reply) slow_machine = sent.source;
+    return is_first_large_reply ? FrameAction::Drop : FrameAction::Deliver;
+  });
+  SimulatedClient& reader = cluster.add_client();
+  ASSERT_TRUE(get_object(reader));
+  ASSERT_EQ(reply_counts.size(), 2);
+  for (const auto& [machine, count] : reply_counts) {
+    EXPECT_EQ(reader.get_process().get_transport().is_connected(
+                  cluster.find_node(machine)->get_destination(), Channel::Data),
+              machine != slow_machine);
+  }
+}
+
+TEST_F(LargeTransfer, PutWithALateReplySendsItsBodyOnce) {
+  FrameHold& replies = holds.hold_replies<MutateRequest>();
+  const Future<Result<Version>> put = start_put(kMiB);
+  cluster.run_for(8s);
+  holds.release_frames(replies);
+  EXPECT_TRUE(cluster.wait_for(put));
+  EXPECT_EQ(body_count, 1);
+}
+
+}  // namespace
+}  // namespace reckon::simulation
