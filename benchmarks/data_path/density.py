@@ -148,7 +148,8 @@ def main() -> None:
             })
         for case in options.cases:
             workload, _, suffix = case.partition("-")
-            load = Load(workload, concurrency=256, is_cached=not suffix, warm_up_s=options.warm_up_s)
+            load = Load(workload, concurrency=256, is_cached=not suffix,
+                        warm_up_s=options.warm_up_s)
             row = (node.measure_restart() if case == "restart"
                    else node.measure_workload(workload, load))
             printer.print_row(row, case=case)

@@ -1,0 +1,53 @@
+# A location table in memory
+
+## Problem
+
+At 40 million objects on a node, an uncached get took 129 us of CPU and 1.8 disk reads, against fio's 9 us and one read.
+The index had outgrown its 832 MiB of caches, and each miss was a blocking read on one of four threads, followed by
+decompression. A cold restart took 10.5 s, in 47,000 serial lookups of the replayed keys.
+
+[performance.md](../docs/performance.md#many-objects) has the result, and [formats.md](../docs/formats.md#location-table) the layout.
+
+## Options
+
+The first five are prototypes at 15 million objects on a busy guest, each beside an unchanged node under the same load.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| 32 lookup threads | Uncached gets in 5 s; cached get, us | 37,000; 32 | 74,500; 52 |
+| A block cache of 2 GiB | Cached get, us | 31 | 29 |
+| Lookups on the loop, which block on a miss | The same | 42 | 31 |
+| A row cache of 16 MiB instead of 192 | The same | 42 | 45 |
+| **A table from key hash to record** | Uncached get, us | 121 | 34 |
+| **Parallel lookups in replay,** without the table | Cold restart, s | 10.5 | 3.0 |
+| **A compaction window that fits its 256 records** | Disk reads per overwrite, kB | 6.2 | 2.3 |
+
+## Design
+
+- **The table gives no absent answer.** RocksDB's filters already do that from memory. So the table may be any subset
+  of the locations: a node serves before it is loaded, and a damaged partition is simply dropped. The price is that a
+  new key still takes a filter lookup, about 4% of a put.
+- **It must never have an outdated entry,** because an old record is valid until compaction removes it. One pair of
+  functions changes a row's location, and both update the table. The generation is part of the hash, so dropping a pg takes no scan.
+- **Colliding keys keep both entries.** Replacing one would be simpler, but at 47 million keys 0.07% collide in 36 bits, and
+  compaction could then not conclude that a record without an entry is dead.
+- **It is saved in rows of the index.** Files of its own would need their own atomicity with the checkpoint, space
+  accounting, damage handling and quarantine. The rows make the index about a third larger (1,540 against 2,090 MiB at 26 million objects).
+  Without them, a scan fills the table in 1.5 to 2 us per object.
+- **Linear probing that grows by a quarter.** By arithmetic, `absl::flat_hash_set` would take 15 to 33 bytes for an entry of 12. Its order
+  also depends on addresses, which would make saved rows differ between two runs of a simulation. One partition is rehashed at a time.
+- **A record's header replaces its row only above 2 million objects.** Below that, the block cache has the row.
+
+The row cache went from 192 to 48 MiB and the block cache from 640 to 192. Neither could be removed: commits need their
+rows in memory, and listings and large objects still read the index.
+
+## Costs and failures
+
+- Between 2 and about 8 million objects, an overwrite now reads the disk where the larger block cache used to hit. At 5 million,
+  uncached, it took 78 us and 0.98 reads against 53 us and 0.02 (one run each, on a machine that was compiling).
+- A bulk load is 4% slower: 46,900 against 48,700 puts a second. Its profile is flat; the table's insertion is 2.4%.
+- The first version returned an overwritten version. Replay knows only the position of a corrupt pending record, and
+  passed it with size 0 to the function that caches a live record's row. For a tiny record, that rounded to the same entry. Now only
+  verified headers give rows, an empty location has no entry, and such a row never replaces one in memory.
+- Getting a large object still needs its row, so above 2 million objects it reads the header first.
+- The largest measured node has 26 million objects, because one node loads only 48,000 a second.
