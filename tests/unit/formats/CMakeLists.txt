@@ -9,3 +9,5 @@ target_compile_definitions(formats_test PRIVATE
                            SOURCE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}"
                            EXPECTED_PATH="${CMAKE_CURRENT_SOURCE_DIR}/level-5.txt"
                            ACTUAL_PATH="${CMAKE_CURRENT_BINARY_DIR}/level-5.txt")
+# Optimizing the codec of every type takes minutes, and the test runs for milliseconds.
+target_compile_options(formats_test PRIVATE -O0)

@@ -16,6 +16,7 @@
 #include "monitor/state/replicated_state.h"
 #include "paxos/disk_format.h"
 #include "protocol/large_object.h"
+#include "protocol/shard.h"
 #include "store/maintenance/checkpoint.h"
 #include "store/store_identity.h"
 
@@ -47,16 +48,16 @@ struct ReleasedType {
   std::string sample_hex;
 };
 
-// The types of the release that compare_with_release() has selected.
+// The types of the release that load_release() has selected.
 std::map<std::string, ReleasedType>& get_released_types() {
   static std::map<std::string, ReleasedType> types;
   return types;
 }
 
-// Adds the types of `file_name` to the selected release, and replaces those that it extends.
-void load_types(const std::string& file_name) {
+void load_release(const std::string& file_name) {
   const std::regex pattern(R"((.*?)((?: type=\d+)?:((?: \w+)*)) default=(\w*) sample=(\w*))");
   std::map<std::string, ReleasedType>& types = get_released_types();
+  types.clear();
   std::ifstream file(SOURCE_DIRECTORY "/" + file_name);
   for (std::string line; std::getline(file, line);) {
     if (std::smatch match; std::regex_match(line, match, pattern)) {
@@ -249,15 +250,14 @@ bool is_retired(const std::string& type_name) {
   return type_name == "reckon::SampleUsageRequest" || type_name == "reckon::UsageSample";
 }
 
-// Returns the additions since the release that `file_names` describe, oldest first.
-std::string compare_with_release(const std::vector<std::string>& file_names) {
-  SCOPED_TRACE(file_names.back());
-  get_released_types().clear();
-  for (const std::string& file_name : file_names) load_types(file_name);
+// Returns the additions since the release of `file_name`.
+std::string compare_with_release(const std::string& file_name) {
+  SCOPED_TRACE(file_name);
+  load_release(file_name);
   FormatCatalog catalog;
   catalog.add_types<RECKON_ALL_MESSAGES, Error, LeaderRequest<ReadMapRequest>, MapUpdateContent,
                     MonitorCommand, paxos::LogRecord, paxos::Snapshot, StoreIdentity, LocatedRecord,
-                    Checkpoint, ObjectRow, Manifest, UploadMarker>();
+                    Checkpoint, ObjectRow, Manifest, UploadMarker, Shard, Locator>();
   EXPECT_FALSE(get_released_types().empty());
   for (const auto& [name, type] : get_released_types()) {
     EXPECT_NE(catalog.contains_type(name), is_retired(name))
@@ -267,9 +267,9 @@ std::string compare_with_release(const std::vector<std::string>& file_names) {
 }
 
 TEST(Formats, MessagesAndRecordsHaveFixedBytes) {
-  compare_with_release({"version-2.txt"});
-  compare_with_release({"level-3.txt"});
-  const std::string actual = compare_with_release({"level-3.txt", "level-4.txt"});
+  compare_with_release("version-2.txt");
+  compare_with_release("level-3.txt");
+  const std::string actual = compare_with_release("level-4.txt");
   std::ofstream(ACTUAL_PATH) << actual;
   std::ifstream expected(EXPECTED_PATH);
   EXPECT_TRUE(actual == std::string(std::istreambuf_iterator(expected), {}))
