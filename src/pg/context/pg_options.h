@@ -55,6 +55,9 @@ struct PgOptions {
   uint32_t busy_copy_page_bytes = 128 * kKiB;
   // With client traffic, each page counts this many times toward `recovery_concurrency`.
   size_t busy_copy_page_weight = 4;
+  // After this long, the substitute of a slow node copies the history, without which the pg
+  // collects no chunk and purges no tombstone. Longer than SlowNodeOptions::max_period.
+  Duration slow_holder_timeout = 1h;
   // A member with more ranges than this closes its gaps first, so that its pg record lists them
   // all.
   size_t max_range_count = 16;

@@ -36,6 +36,12 @@ class Replica {
   bool has_appended_within(Duration duration) const {
     return last_append_time_ && clock_->get_time() - *last_append_time_ < duration;
   }
+  // Returns for how long the calls, in any activation, have had `has_slow_holder` set.
+  Duration track_slow_holder(bool has_slow_holder) {
+    const MonotonicTime now = clock_->get_time();
+    slow_holder_time_ = has_slow_holder ? std::min(slow_holder_time_, now) : MonotonicTime::max();
+    return has_slow_holder ? now - slow_holder_time_ : 0s;
+  }
   // Returns a lower bound of the time since the committed write `sequence` began. Unlike
   // get_min_age(), it includes the time for which a failover kept the entry pending.
   Duration get_min_write_age(Sequence sequence) const;
@@ -74,6 +80,7 @@ class Replica {
   CommitTimes commit_times_;
   // In the activation of the last installed stage.
   std::optional<MonotonicTime> last_append_time_;
+  MonotonicTime slow_holder_time_ = MonotonicTime::max();
   // The entries up to `former_end_` had been appended by that time, in an earlier activation.
   Sequence former_end_ = 0;
   MonotonicTime former_end_time_;

@@ -26,6 +26,11 @@ Recovery::Recovery(ActivationContext& context)
 
 void Recovery::start_due_work() {
   if (may_have_placeholders_) may_have_placeholders_ = has_placeholders();
+  const bool has_slow_holder = std::ranges::any_of(
+      context_.replica.get_record().holders,
+      [this](const Holder& holder) { return node_.map->get_liveness(holder.node_id).is_slow; });
+  replaces_slow_holder_ =
+      context_.replica.track_slow_holder(has_slow_holder) > node_.options.slow_holder_timeout;
   if (tasks_.get_task_count() > 0) return;
   if (plan_copy() || is_report_due()) tasks_.spawn(run_recovery());
 }
@@ -56,8 +61,10 @@ std::optional<Recovery::CopyPlan> Recovery::plan_claim() const {
   }
   const size_t copy_count = count_fewest_copies(missing);
   const StoreUsage usage = node_.store.get_usage();
-  if (!should_copy_history(*node_.map, context_.get_pg(), context_.replica.get_record(), node_.self,
-                           missing, has_spare_space(usage.used_bytes, usage.capacity_bytes))) {
+  const bool has_space = has_spare_space(usage.used_bytes, usage.capacity_bytes);
+  if (!(replaces_slow_holder_ && has_space) &&
+      !should_copy_history(*node_.map, context_.get_pg(), context_.replica.get_record(), node_.self,
+                           missing, has_space)) {
     return std::nullopt;
   }
   return CopyPlan{missing.ranges.back(), copy_count, false};

@@ -70,6 +70,8 @@ class Recovery {
   PgContext& node_;
   bool may_have_placeholders_;
   bool has_logged_wait_ = false;
+  // A holder has been slow for longer than PgOptions::slow_holder_timeout.
+  bool replaces_slow_holder_ = false;
   // The modes that claim nothing continue at these sequence numbers.
   Sequence next_replacement_sequence_ = context_.activation.start_after;
   Sequence next_fill_sequence_ = context_.activation.start_after;

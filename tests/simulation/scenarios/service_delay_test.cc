@@ -747,8 +747,8 @@ TEST_F(ServiceDelay, StalledDiskIsMarkedDownBesideTwoSlowDisks) {
       start_put(*client, fmt::to_string(index));
       cluster->run_for(20ms);
     }
-    EXPECT_FALSE(cluster->get_latest_map()->is_eligible(ids[rank], Eligibility::UpAndIn))
-        << "rank " << rank;
+    const NodeLiveness liveness = cluster->get_latest_map()->get_liveness(ids[rank]);
+    EXPECT_TRUE(rank == 0 ? !liveness.is_up : liveness.is_slow) << "rank " << rank;
   }
   cluster->run_for(10s);
   EXPECT_FALSE(cluster->get_latest_map()->get_liveness(ids[0]).is_up);

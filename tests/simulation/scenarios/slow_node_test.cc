@@ -101,6 +101,32 @@ TEST_F(SlowMember, ThatMissesItsEpochServesNoOldVersion) {
   EXPECT_NE(read_value(c, "old"), "value");
 }
 
+class LastingSlowMember : public SlowMember {
+ protected:
+  LastingSlowMember()
+      : SlowMember([](ClusterOptions& options) {
+          options.monitor.slow_nodes.initial_period = 5min;
+          options.node.pg.slow_holder_timeout = 1min;
+          options.node.pg.purge_interval = 10s;
+        }) {}
+};
+
+TEST_F(LastingSlowMember, IsReplacedSoThatDeletedDataIsFreed) {
+  put_value(a, "kept", "value");
+  ASSERT_TRUE(stall_until_slow(c));
+  wait_for_activation({a, b, d});
+  ASSERT_EQ(run_mutation(a, make_delete("old")), "applied");
+  cluster.run_for(50s);
+  EXPECT_EQ(count_events("pg_page_copied"), 0);
+
+  cluster.run_for(1min);
+  ASSERT_TRUE(is_slow(c));
+  EXPECT_GT(get_stored_version(d, "kept"), 0);
+  EXPECT_EQ(get_record().find_holder(c.get_store()->get_store_id()), nullptr);
+  EXPECT_EQ(get_stored_version(c, "old"), 0);
+  EXPECT_GT(get_record().purge_floor, get_record().writable.start_after);
+}
+
 class SlowMemberBeforeFinalization : public SlowMember {
  protected:
   SlowMemberBeforeFinalization()
