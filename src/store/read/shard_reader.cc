@@ -12,10 +12,10 @@ Task<std::optional<Shard>> read_shard_record(StoreState& state, SegmentLog& log,
   auto located = contents ? state.codec.decode_record(*contents, position) : std::nullopt;
   auto* const record = located ? std::get_if<log_record::InsertShard>(&located->record) : nullptr;
   if (record == nullptr || record->pg != set || record->get_id() != id) co_return std::nullopt;
-  auto& [key, info, metadata, data] = record->object;
+  StoredObject& object = record->object;
   co_return Shard{{static_cast<SlotIndex>(set.get_shard_slot()), std::move(record->locator),
-                   std::move(key), std::move(info), std::move(metadata)},
-                  std::move(data)};
+                   std::move(object.key), std::move(object.info), std::move(object.metadata)},
+                  std::move(object.data)};
 }
 
 Future<> prefetch_shard_row(ShardIndex& shards, PgId set, Sequence version) {
