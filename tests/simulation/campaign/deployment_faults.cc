@@ -13,7 +13,7 @@ namespace {
 // Returns a directory with the first state of cluster `cluster_id`, in a ballot of `generation`.
 DiskSnapshot make_first_directory(SimulatedCluster& cluster, ClusterId cluster_id,
                                   uint64_t generation) {
-  ClusterSeed seed{cluster_id};
+  ClusterSeed seed{.cluster_id = cluster_id, .feature_level = cluster.get_options().feature_level};
   for (uint32_t id = 0; const Address& address : cluster.get_options().node.monitor_addresses) {
     seed.monitors.push_back({MonitorId{id++}, address});
   }

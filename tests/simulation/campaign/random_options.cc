@@ -128,6 +128,8 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
   vary_option(random, options.client.send_timeout, {200ms, 2s});
   if (random.draw_bool(0.3)) draw_cpu_options(random, options);
   draw_datagram_options(random, options);
+  // An upgraded cluster runs at this level until it is finalized, which zones require.
+  if (options.zone_count == 0 && random.draw_bool(0.15)) options.feature_level = kMinFeatureLevel;
   return options;
 }
 
