@@ -101,7 +101,7 @@ TEST_F(StoreScrubTest, CorruptionThatReadsFoundSurvivesARestart) {
   EXPECT_EQ(count_unreadable_objects(), 0);
 }
 
-TEST_F(StoreScrubTest, FindsACorruptHeaderWhileTheRecordsBeforeItAreDeleted) {
+TEST_F(StoreScrubTest, FindsACorruptHeaderWhileARecordBeforeItIsDeleted) {
   options.min_segment_bytes = options.max_segment_bytes = kMiB;
   ASSERT_TRUE(restart_store());
   put_objects("a", 2000, /*is_corrupt=*/false);
@@ -113,7 +113,8 @@ TEST_F(StoreScrubTest, FindsACorruptHeaderWhileTheRecordsBeforeItAreDeleted) {
   }
   get_store().start_scrub();
   ASSERT_TRUE(run_until([&] { return get_store().get_statistics().scrubbed_bytes > 0; }, 1s));
-  for (int index = 0; index < 10; ++index) delete_object(fmt::format("a{:04}", index));
+  // The scrub has counted this record, which has the size of the corrupt one.
+  delete_object("a0200");
   run_for(1min);
   EXPECT_THAT(get_store().get_corrupt_keys(), testing::ElementsAre(std::pair(kTestPg, "oa1900")));
 }
