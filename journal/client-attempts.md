@@ -22,7 +22,7 @@ tell congestion from a broken link, so all 20,000 searched for relays just when 
 
 ## Design
 
-Every transmission belongs to an operation (`src/client/operation_attempts.cc`). The parts in `src/client/attempts`
+Every transmission belongs to an operation ([attempt-policy.md](attempt-policy.md) has its present form). The parts in `src/client/attempts`
 send nothing by themselves. They replace the client mode of `LinkProber`, `ConnectBudget`, `ConnectPacer`,
 `SenderPolicy`, `RetryBudget`, the windows per node and the admission deadline.
 

@@ -180,7 +180,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-2](SVC-2.md) | Fixed | A recurring one-way partition makes puts time out |
 | [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |
 | [SVC-4](SVC-4.md) | Partly fixed | Calls time out in a closed loop over many clients |
-| [SVC-5](SVC-5.md) | Partly fixed | Calls fail after a cut-off of 5 s |
+| [SVC-5](SVC-5.md) | Fixed | Calls fail after a cut-off of 5 s |
 | [SVC-6](SVC-6.md) | Fixed | A returning node stalls writes on a slow link |
 | [SVC-7](SVC-7.md) | Partly fixed | Overload marks healthy nodes down, and several slow disks stay up |
 | [SVC-8](SVC-8.md) | Fixed | Peering resends pending large puts without end |

@@ -76,5 +76,14 @@ Seed 91009575 missed the bound, as the only one of 3,000 from 91000000. A slow d
 the window at a stalled link, was staged, and then waited 2.9 s for its commit behind the pgs that had arrived since. Such an attempt now goes to the
 front of the queue. The test is `ServiceDelay.StagedAttemptCommitsBefore*`. With that change, 500 seeds from 91013000 had no miss.
 
+## An idle client with many broken links
+
+Seeds 9403492 and 9403582 missed the bound at 405c2df. In both, an idle client polled unreachable nodes for the cluster time, and asked a monitor after 2.1 to 2.6 s.
+
+| Cause | Change | Test in `RelaySearchTest` |
+|---|---|---|
+| The first reply of a node ended that silence. The node had a mark of a lost packet that was 77 or 24 s old, so the client assumed the end of a cut-off, and congestion. | Only a loss during the silence counts. | `LossesOfAnEarlierFault*`: 6.9 s without both changes |
+| In congestion a successful ping selected no relay, and a relay served only the operation that had found it. The others waited for the budget, which polls used up. | A relay is a new path for every operation ([attempt-policy.md](../attempt-policy.md)). | `RelayThatOneOperationFinds*`: 3.7 s without it |
+
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.
 The earlier relays also made more calls to hot keys fail, which has been corrected ([SVC-7](SVC-7.md)).

@@ -29,16 +29,25 @@ against 8,452 beside it without these changes.
 every waiter. The queue is now sorted by age. Four seeds each of the command above and of setup F at twice its normal rate then had no
 failure, nor had the script in 210,000 calls. In F, the p99.9 latency fell from 9.2 to 9.6 s to 7.0 to 7.8 s.
 
-**Still open.** Sends per success are about 1.25, against a target of 1.2. That target allows a client 18 extra sends. Its start takes 2, and the
+**The last excess.** Sends per success were about 1.25, against a target of 1.2. That target allows a client 18 extra sends. Its start takes 2, and the
 budget that P9 needs takes 6 of credit and 10 at the floor, which leaves none for first attempts. No call fails because of it.
 
 A count by type in that test gives 7,000 extra sends against the 5,400 that are allowed: 630 at the clients' start, 5,800 that the cut-off drops, and
 the rest after it. Of those dropped, 3,000 fall in the first 2 s, in which a cut-off looks the same as the failure of a few nodes. Later the windows
 are closed, and what remains are the polls at the budget's floor and the datagrams that share their turns. Each is a step of the search that P9 bounds,
-so none was removed for a ratio that fails no call.
+so none was removed at first. These changes then met the target, in the simulator with one seed:
+
+| Change, added to those above it | Sends per success |
+|---|---|
+| The [attempt policy](../attempt-policy.md), with a datagram in every 500 ms of a cut-off | 1.274 |
+| Credit is suspended after three transmissions without any answer | 1.255 |
+| Nodes get one transmission a second while no server answers | 1.258: more clients first heard from a monitor, and used it as their relay |
+| Attempts keep their permits meanwhile | 1.218 |
+| After a monitor's first answer, a datagram precedes the ping | 1.194 |
+
+A timeout of at least 250 ms after the cut-off gained nothing: the duplicate replies were not those of hedges.
 
 **Cost.** For up to 3 s after a cut-off or repeated loss, a read is hedged only after 1 s.
 
 **Tests.** `CongestionTest.CutOffBeforeAShortQueueCausesNoCollapse`, `CutOffAtTwiceTheNormalLoad.*` and
-`AttemptWindowTest.ReturningOperationsKeepTheirRankByAge`. The limit of 1.2 is an expected failure in
-`ClientsThatAreCutOffForFiveSecondsHaveNoFailure` (TEST-3).
+`AttemptWindowTest.ReturningOperationsKeepTheirRankByAge`. `ClientsThatAreCutOffForFiveSecondsHaveNoFailure` has the limit of 1.2.
