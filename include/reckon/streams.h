@@ -29,7 +29,8 @@ class ObjectReader {
   virtual const ObjectStat& get_stat() const = 0;
 
   // Returns the next bytes of the range, at most 1 MiB, or none at its end. May fail with
-  // ObjectChanged if the object was overwritten or deleted meanwhile.
+  // ObjectChanged if the object was overwritten or deleted meanwhile and the reader lost its lease,
+  // as after 15 minutes without a read.
   virtual Result<Bytes> read() = 0;
   virtual void read_async(Completion<Bytes> on_done) = 0;
 };

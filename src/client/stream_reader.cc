@@ -6,6 +6,7 @@
 #include "common/assertion.h"
 #include "common/event_counter.h"
 #include "common/huge_pages.h"
+#include "protocol/reader_lease.h"
 
 namespace reckon {
 namespace {
@@ -66,6 +67,24 @@ class PieceAssembler {
   std::deque<Future<>> copies_;
 };
 
+Task<Result<void>> renew_reader_lease(RequestRouter& router, std::string pool, UploadKeys keys,
+                                      std::weak_ptr<const MonotonicTime> progress_time) {
+  Scheduler& scheduler = router.get_context().scheduler;
+  while (true) {
+    co_await sleep_for(scheduler, kReaderLeaseRenewalInterval);
+    const std::shared_ptr<const MonotonicTime> time = progress_time.lock();
+    if (!time) co_return {};
+    if (scheduler.get_time() - *time > kMaxReaderIdleTime) continue;
+    // A read for a fence prefers the primary.
+    router.read_key(pool,
+                    {.key = keys.make_marker_key(),
+                     .range = {.length = 0},
+                     .is_for_fence = true,
+                     .renews_reader_lease = true},
+                    {kReaderLeaseRenewalInterval}, [](const Result<ReadResult>&) {});
+  }
+}
+
 Task<Result<Object>> read_to_end(Scheduler& scheduler, Result<StreamReader> reader) {
   RECKON_CO_RETURN_IF_ERROR(reader);
   if (reader->get_range_size() > kMaxPutSize) {
@@ -125,7 +144,16 @@ Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path
   reader.manifest_ = std::move(*manifest);
   reader.extent_offset_ = reader.range_offset_ = offset;
   reader.unrequested_size_ = reader.range_size_;
+  reader.progress_time_ = std::make_shared<MonotonicTime>();
+  reader.record_progress();
+  const UploadKeys keys{hash_object_name(reader.path_.key), reader.manifest_.upload_id};
+  router.run_task(renew_reader_lease(router, reader.path_.pool, keys, reader.progress_time_),
+                  [](const Result<void>&) {});
   return reader;
+}
+
+void StreamReader::record_progress() {
+  if (progress_time_) *progress_time_ = router_->get_context().scheduler.get_time();
 }
 
 uint64_t StreamReader::get_read_ahead_size() const {
@@ -161,6 +189,7 @@ void StreamReader::request_chunks(uint64_t held_size) {
 
 Task<Result<Bytes>> StreamReader::read() {
   RECKON_CO_RETURN_IF_ERROR(status_);
+  record_progress();
   const RetrySchedule schedule(router_->get_context(), timeout_);
   request_chunks(0);
   if (chunks_in_flight_.empty()) co_return std::exchange(inline_data_, {});

@@ -6,7 +6,8 @@
 namespace reckon {
 
 // Reads a range of one version of an object, with a window of chunks in flight. One call at a time;
-// after an error every call fails.
+// after an error every call fails. A lease keeps the version readable after an overwrite, for as
+// long as the reader exists and makes progress; see protocol/reader_lease.h.
 class StreamReader {
  public:
   // Reads the object's key, and no chunk.
@@ -30,6 +31,9 @@ class StreamReader {
   }
   // Of the pieces that are requested and have not been returned.
   uint64_t get_read_ahead_size() const;
+
+  // For a caller that takes the content from elsewhere, and may come back to this reader.
+  void record_progress();
 
   // Continues from `position` in the range, and discards the pieces that were read ahead. The
   // version stays the one that was opened.
@@ -72,6 +76,8 @@ class StreamReader {
   ChunkWindow window_{router_->get_context(), timeout_};
   std::vector<ChunkRead> chunks_in_flight_;
   Result<void> status_;
+  // Null for an inline object. The task that renews the lease ends with it.
+  std::shared_ptr<MonotonicTime> progress_time_;
 };
 
 // Reads the range into one buffer, starting from `head` as in StreamReader::create(). Starts again

@@ -59,6 +59,9 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
       key.has_pool_access(pool.name, PoolAccess::Write)) {
     pg_host_->record_write_intent(pg, request.key, *request.intent, stamp_time_);
   }
+  if (request.renews_reader_lease) {
+    pg_host_->get_context().reader_leases.renew_lease(pg, request.key);
+  }
   pg_host_->read_object(
       pg, std::move(request.key), request.range,
       [this, pg, key_hash, is_chunk, fence_time, start_time = scheduler_.get_time(),

@@ -134,6 +134,8 @@ struct ReadRequest {
   std::optional<WriteIntent> intent;
   // With `is_for_fence`, the member that the client prefers. Nodes ignore it.
   uint8_t member_index = 0;
+  // See protocol/reader_lease.h. Nodes of 0.4 ignore it.
+  bool renews_reader_lease = false;
 
   bool is_valid() const { return is_valid_key(key); }
 };

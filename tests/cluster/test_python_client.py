@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.processes import TIMEOUT_S
 
 MIB = 1 << 20
 
@@ -176,15 +175,13 @@ def test_seek_within_10_s_of_an_overwrite_reads_the_opened_version(python_client
             assert reader.read(20_000) == data[7:-3][position:position + 20_000]
 
 
-def test_seeking_never_mixes_versions(reckon, python_client):
+def test_seeking_never_mixes_versions(python_client):
     python_client.put("default", "film", bytes(3 * MIB))
     with python_client.open_reader("default", "film") as reader:
-        overwrite_time = time.monotonic()
         python_client.put("default", "film", b"1" * 3 * MIB)
-        with pytest.raises(reckon.ObjectChangedError):
-            while time.monotonic() < overwrite_time + TIMEOUT_S:
-                for position in (2 * MIB, 0):
-                    reader.seek(position)
-                    assert reader.read(1) == bytes(1)
-                time.sleep(0.2)
-        assert time.monotonic() >= overwrite_time + 10
+        # Without a reader, the old version is collected after 10 s.
+        for pause_s in (0, 1, 13):
+            time.sleep(pause_s)
+            for position in (2 * MIB, 0):
+                reader.seek(position)
+                assert reader.read(1) == bytes(1)

@@ -97,3 +97,22 @@ def test_reader_may_pause_while_it_empties_its_buffer(cluster):
         assert size + len(response.read(MIB)) == 2 * MIB
         assert not gateway.read_metric("http_client_timeout")
         wait_until(lambda: gateway.read_metric("http_client_timeout"), "the timeout")
+
+
+def test_downloads_finish_the_version_that_they_began(cluster):
+    gateway = Gateway(cluster, "gateway.memory_limit=16MiB", "gateway.cache_size=0")
+    # The first is shared until its download stalls.
+    contents = {"replaced": os.urandom(6 * MIB), "deleted": os.urandom(40 * MIB)}
+    with ExitStack() as stack:
+        downloads = {}
+        for key, content in contents.items():
+            cluster.put_object(key, content)
+            head = format_head(gateway, "GET", f"/default/{key}", {})
+            downloads[key] = stack.enter_context(start_download(gateway, head))
+        cluster.put_object("replaced", bytes(6 * MIB))
+        cluster.run_cli("delete", "default/deleted")
+        wait_until(lambda: sum(cluster.read_metric(node, "pg_chunks_retained_for_reader")
+                               for node in cluster.nodes) >= 2, "the end of the grace period")
+        assert not gateway.read_metric("gateway_reserved_bytes")
+        for key, content in contents.items():
+            assert downloads[key].read() == content

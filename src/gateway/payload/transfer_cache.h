@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "gateway/fair_budget.h"
+#include "protocol/client_messages.h"
 #include "reckon/types.h"
 #include "runtime/callback.h"
 
@@ -16,6 +17,8 @@ struct SharedObject {
   ObjectStat stat;
   Reservation reservation;
   std::vector<Bytes> pieces;
+  // Of a large object: the read of its key, from which a StreamReader gets the same version.
+  std::optional<ReadResult> head;
 };
 
 using SharedObjectPointer = std::shared_ptr<const SharedObject>;

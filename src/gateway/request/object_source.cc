@@ -39,6 +39,11 @@ ObjectSource::ObjectSource(const S3Request& request, ObjectPath path, SharedObje
   end_offset_ = object_size_;
   object_ = std::move(object);
   object_use_.emplace(object_->reservation, request.account);
+  if (!object_->head) return;
+  Result<StreamReader> reader =
+      StreamReader::create(router_, path_, {.timeout = services_.get_timeout()}, *object_->head);
+  if (reader) reader_ = std::move(*reader);
+  reader_end_offset_ = end_offset_;
 }
 
 Task<HttpResult<Bytes>> ObjectSource::read_piece() {
@@ -46,6 +51,7 @@ Task<HttpResult<Bytes>> ObjectSource::read_piece() {
   Result<Bytes> piece;
   if (object_) {
     piece = object_->pieces[piece_index_++];
+    if (reader_) reader_->record_progress();
   } else {
     piece = co_await read_from_cluster();
   }
@@ -83,8 +89,7 @@ void ObjectSource::resize_window() {
 
 Task<Result<void>> ObjectSource::reopen_reader() {
   // The read of a small object returns the whole range.
-  reader_end_offset_ =
-      object_size_ <= kMaxInlineSize ? std::min(end_offset_, offset_ + window_size_) : end_offset_;
+  reader_end_offset_ = std::min(end_offset_, offset_ + window_size_);
   Result<StreamReader> reader = co_await StreamReader::open(
       router_, path_, {offset_, reader_end_offset_ - offset_, services_.get_timeout()});
   if (reader ? reader->get_stat().version != version_
@@ -100,16 +105,17 @@ Task<Result<void>> ObjectSource::reopen_reader() {
 
 bool ObjectSource::should_release_buffers() const {
   const uint64_t size = object_ ? object_size_ : reservation_.get_amount();
-  // Content that is wholly in memory outlives an overwrite, and the cache may have it anyway.
+  // A small object outlives an overwrite only in memory, and the cache may have a shared one
+  // anyway.
   return size > kMinWindowSize && (!is_resident() || services_.shared.is_memory_scarce());
 }
 
 void ObjectSource::release_buffers(size_t unread_size) {
   RECKON_COUNT_EVENT("gateway_download_buffers_released");
   offset_ -= unread_size;
-  if (is_resident()) {
-    object_use_.reset();
-    object_.reset();
+  object_use_.reset();
+  object_.reset();
+  if (!reader_ || reader_->is_inline()) {
     reader_.reset();
   } else {
     reader_->seek(reader_->get_range_size() - (reader_end_offset_ - offset_));

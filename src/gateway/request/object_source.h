@@ -25,7 +25,7 @@ class ObjectSource final : public ByteSource {
   // Returns whether all of the remaining range is in memory.
   bool is_resident() const { return object_ || (reader_ && reader_->is_inline()); }
   Task<Result<Bytes>> read_from_cluster();
-  // Reads the version again, after its content was released.
+  // Reads a small object again, after its content was released.
   Task<Result<void>> reopen_reader();
   void resize_window();
 
@@ -37,7 +37,7 @@ class ObjectSource final : public ByteSource {
   uint64_t offset_ = 0;
   uint64_t end_offset_ = 0;
 
-  // At most one of `object_` and `reader_` is set.
+  // While `object_` is set, `reader_` only keeps the chunks of its version from being collected.
   SharedObjectPointer object_;
   std::optional<SharedUse> object_use_;
   size_t piece_index_ = 0;

@@ -57,7 +57,8 @@ Task<S3Result<ObjectStream>> open_range(const S3Request& request, const ObjectPa
 
 // Returns null, without reading, if the object is too large to hold in memory.
 Task<Result<SharedObjectPointer>> load_object(const S3Request& request,
-                                              Result<StreamReader>& reader) {
+                                              Result<StreamReader>& reader,
+                                              std::optional<ReadResult> large_head) {
   Services& services = request.services;
   RECKON_CO_RETURN_IF_ERROR(reader);
   const uint64_t size_bytes = reader->get_range_size();
@@ -71,6 +72,7 @@ Task<Result<SharedObjectPointer>> load_object(const S3Request& request,
     co_return nullptr;
   }
   auto object = std::make_shared<SharedObject>(reader->get_stat(), std::move(reservation));
+  object->head = std::move(large_head);
   const SharedUse use(object->reservation, request.account);
   for (uint64_t offset = 0; offset < size_bytes; offset += object->pieces.back().size()) {
     Result<Bytes> piece = co_await reader->read();
@@ -83,9 +85,14 @@ Task<Result<SharedObjectPointer>> load_object(const S3Request& request,
 Task<S3Result<ObjectStream>> run_transfer(const S3Request& request, const ObjectPath& path,
                                           const std::string& name) {
   Services& services = request.services;
-  Result<StreamReader> reader =
-      co_await StreamReader::open(request.router, path, {.timeout = services.get_timeout()});
-  const Result<SharedObjectPointer> object = co_await load_object(request, reader);
+  Result<ReadResult> head = co_await request.router.read_key(
+      path.pool, {.key = make_object_key(path.key)}, {services.get_timeout()});
+  std::optional<ReadResult> large_head;
+  if (head && head->info.kind == ObjectKind::Manifest) large_head = *head;
+  Result<StreamReader> reader = StreamReader::create(
+      request.router, path, {.timeout = services.get_timeout()}, std::move(head));
+  const Result<SharedObjectPointer> object =
+      co_await load_object(request, reader, std::move(large_head));
   services.shared.transfers.finish_transfer(name, object.value_or(nullptr));
   RECKON_CO_RETURN_IF_ERROR(object);
   if (*object) co_return make_shared_stream(request, path, *object);

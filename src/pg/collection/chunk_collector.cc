@@ -292,6 +292,10 @@ Task<void> ChunkCollector::queue_deletion(ClosedUpload upload) {
   while (deletion_queue_.size() == kMaxQueueLength) {
     co_await sleep_for(context_.scheduler, context_.options.upload_scan_step_delay);
   }
+  add_to_queue(std::move(upload));
+}
+
+void ChunkCollector::add_to_queue(ClosedUpload upload) {
   if (upload.referenced_extents.empty()) queued_prefixes_.insert(upload.make_prefix());
   upload.deletion_time = context_.scheduler.get_time() + context_.options.chunk_grace_period;
   deletion_queue_.push_back(std::move(upload));
@@ -312,10 +316,39 @@ Task<void> ChunkCollector::delete_queued_uploads() {
   }
 }
 
-Task<void> ChunkCollector::delete_batch(std::vector<ClosedUpload> uploads) {
+Task<bool> ChunkCollector::retain_for_reader(ClosedUpload upload) {
+  ReaderLeases& leases = context_.reader_leases;
+  leases.release_bytes(upload.pg, upload.retained_bytes.value_or(0));
+  if (upload.replaced_extent || upload.abandoned_extent || !upload.referenced_extents.empty() ||
+      !leases.has_lease(upload.pg, upload.keys.upload_id)) {
+    co_return false;
+  }
+  if (!upload.retained_bytes) {
+    upload.retained_bytes = 0;
+    KeyRange range{.prefix = upload.make_prefix()};
+    while (true) {
+      const std::vector<IndexedObject> rows = co_await list_next_rows(upload.pg.pool, range);
+      if (rows.empty()) break;
+      for (const IndexedObject& row : rows) {
+        if (row.info.kind == ObjectKind::Inline) *upload.retained_bytes += row.info.size_bytes;
+      }
+    }
+  }
+  if (!leases.try_retain_bytes(upload.pg, upload.keys.upload_id, *upload.retained_bytes))
+    co_return false;
+  RECKON_COUNT_EVENT("pg_chunks_retained_for_reader");
+  add_to_queue(std::move(upload));
+  co_return true;
+}
+
+Task<void> ChunkCollector::delete_batch(std::vector<ClosedUpload> due_uploads) {
+  std::vector<ClosedUpload> uploads;
   std::vector<PendingCheck> checks;
-  checks.reserve(uploads.size());
-  for (const ClosedUpload& upload : uploads) checks.push_back(co_await make_check(upload));
+  for (ClosedUpload& upload : due_uploads) {
+    if (const bool is_retained = co_await retain_for_reader(upload); is_retained) continue;
+    checks.push_back(co_await make_check(upload));
+    uploads.push_back(std::move(upload));
+  }
   const std::set<size_t> confirmed_indexes = co_await confirm_deletions(std::move(checks));
   for (size_t index = 0; index < uploads.size(); ++index) {
     if (confirmed_indexes.contains(index)) {

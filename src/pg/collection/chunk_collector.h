@@ -17,7 +17,8 @@ namespace reckon {
 // periodic scan finds it again.
 //
 // A candidate comes from a replaced manifest or from a scan of the index. It is examined, waits for
-// the grace period, is confirmed in a batch, and is deleted. Each stage handles many concurrently.
+// the grace period and its readers, is confirmed in a batch, and is deleted. Each stage handles
+// many concurrently.
 class ChunkCollector {
  public:
   explicit ChunkCollector(PgHost& host);
@@ -41,6 +42,8 @@ class ChunkCollector {
     std::optional<ReplacedExtent> replaced_extent;
     // The same for an extent whose writer can no longer commit it.
     std::optional<ExtentId> abandoned_extent;
+    // The size of its chunks, once it has waited for a reader.
+    std::optional<uint64_t> retained_bytes;
 
     // Of the keys that may be deleted.
     std::string make_prefix() const;
@@ -64,9 +67,12 @@ class ChunkCollector {
   Task<void> examine_parts(ClosedUpload upload);
   Task<void> queue_abandoned_extents(ClosedUpload upload);
   Task<void> queue_deletion(ClosedUpload upload);
+  void add_to_queue(ClosedUpload upload);
 
   Task<void> delete_queued_uploads();
-  Task<void> delete_batch(std::vector<ClosedUpload> uploads);
+  Task<void> delete_batch(std::vector<ClosedUpload> due_uploads);
+  // Queues `upload` again and returns true if a reader still needs its chunks.
+  Task<bool> retain_for_reader(ClosedUpload upload);
   Task<PendingCheck> make_check(const ClosedUpload& upload);
   // Returns the indexes of the checks that all R members confirm.
   Task<std::set<size_t>> confirm_deletions(std::vector<PendingCheck> checks);

@@ -6,6 +6,7 @@
 #include "pg/context/expiry_rules.h"
 #include "pg/context/node_services.h"
 #include "pg/context/peering_pacer.h"
+#include "pg/context/reader_leases.h"
 #include "pg/context/recovery_throttle.h"
 #include "pg/context/reference_clock.h"
 #include "pg/context/reserve_budget.h"
@@ -30,6 +31,7 @@ struct PgContext {
   uint64_t received_entry_count = 0;
   RecoveryThrottle recovery_throttle{scheduler, options};
   ReserveBudget reserve_budget{scheduler, store};
+  ReaderLeases reader_leases{scheduler, store};
   ReferenceClock reference_clock{scheduler, messenger, map};
   PeeringPacer peering_pacer{scheduler, options};
   AppendPacer append_pacer{scheduler, options};

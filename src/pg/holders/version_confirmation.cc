@@ -185,7 +185,18 @@ MemberVote vote_on_expiry(PgContext& context, const PgView& view, const Expected
   return has_elapsed ? MemberVote::Confirmed : MemberVote::Refused;
 }
 
+// Only the primary gets the leases of readers, and other members collect chunks too.
+bool is_needed_by_reader(const PgContext& context, const VersionCheck& check) {
+  const std::vector<Member>& members = check.view.record.writable.members;
+  return !members.empty() && members.front() == context.self &&
+         std::ranges::any_of(check.versions, [&](const ExpectedVersion& expected) {
+           return expected.upload_id && expected.version == ObjectVersion{} &&
+                  context.reader_leases.has_lease(check.view.pg, *expected.upload_id);
+         });
+}
+
 Task<MemberVote> vote_on_check(PgContext& context, VersionCheck check) {
+  if (is_needed_by_reader(context, check)) co_return MemberVote::Refused;
   if (!check.lifetime) {
     const bool is_confirmed = co_await evaluate_check(context, std::move(check));
     co_return is_confirmed ? MemberVote::Confirmed : MemberVote::Refused;

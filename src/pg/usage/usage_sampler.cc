@@ -105,6 +105,9 @@ SamplePgUsageRequest::Reply UsageSampler::sample_pgs(const SamplePgUsageRequest&
         continue;
       }
     }
+    usage.uncollected_bytes =
+        std::max(usage.uncollected_bytes,
+                 std::min(sizes->upload_bytes, context_.reader_leases.get_retained_bytes(pg)));
     samples.emplace_back(pg, usage);
   }
   if (measurement_task_.get_task_count() == 0) {

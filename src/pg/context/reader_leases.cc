@@ -1,0 +1,55 @@
+#include "pg/context/reader_leases.h"
+
+#include "common/event_counter.h"
+#include "protocol/reader_lease.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kMaxReaderLeaseCount = 100'000;
+// Of the store's capacity, for the pgs whose primary this node is.
+constexpr uint64_t kMaxRetainedPercent = 2;
+
+}  // namespace
+
+void ReaderLeases::renew_lease(PgId pg, std::string_view marker_key) {
+  const MonotonicTime now = scheduler_.get_time();
+  if (now >= next_cleanup_time_) {
+    absl::erase_if(leases_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+    next_cleanup_time_ = now + kReaderLeaseRenewalInterval;
+  }
+  const std::optional<UploadKeys> keys = UploadKeys::parse_key(marker_key);
+  if (keys && (leases_.size() < kMaxReaderLeaseCount || has_lease(pg, keys->upload_id))) {
+    leases_[{pg, keys->upload_id}].expiry_time = now + kReaderLeaseDuration;
+  }
+}
+
+bool ReaderLeases::has_lease(PgId pg, UploadId upload_id) const {
+  const auto lease = leases_.find({pg, upload_id});
+  return lease != leases_.end() && lease->second.expiry_time > scheduler_.get_time() &&
+         !lease->second.is_revoked && !store_.get_usage().is_full;
+}
+
+bool ReaderLeases::try_retain_bytes(PgId pg, UploadId upload_id, uint64_t size_bytes) {
+  const StoreUsage usage = store_.get_usage();
+  if (total_retained_bytes_ + size_bytes > usage.capacity_bytes / 100 * kMaxRetainedPercent) {
+    RECKON_COUNT_EVENT("pg_reader_lease_exceeded_limit");
+    leases_[{pg, upload_id}].is_revoked = true;
+    return false;
+  }
+  total_retained_bytes_ += size_bytes;
+  if (size_bytes > 0) retained_bytes_[pg] += size_bytes;
+  return true;
+}
+
+void ReaderLeases::release_bytes(PgId pg, uint64_t size_bytes) {
+  total_retained_bytes_ -= size_bytes;
+  if (size_bytes > 0 && (retained_bytes_.at(pg) -= size_bytes) == 0) retained_bytes_.erase(pg);
+}
+
+uint64_t ReaderLeases::get_retained_bytes(PgId pg) const {
+  const auto entry = retained_bytes_.find(pg);
+  return entry == retained_bytes_.end() ? 0 : entry->second;
+}
+
+}  // namespace reckon
