@@ -17,21 +17,18 @@ Once the tombstone was purged, nothing showed the deletion. The collector now de
 and until then the primary keeps the compared floor below the key's version. The cost is a read of
 the pg's multipart markers in each comparison.
 
-## Second fix
+## No fix exists for the rest
 
 A tombstone that an earlier release has already purged leaves no trace. In one execution, 0.1 writes the manifest and dies, and
 the object is deleted. In another, the upload is never completed, and another key is put and deleted at the same sequence
-numbers. After the purge both have the same marker, parts, purge floor and absent key.
+numbers. After the purge both have the same marker, parts, purge floor and absent key. The first must refuse the completion, and the
+second must accept it, or it loses acknowledged parts. Such a marker expires within 14 days.
 
-Both are now refused: an upload of 0.1 counts as closed if its key has no row and the purge floor is above its marker. The client of the
-second execution sends its upload again, as it already had to after a write of the key.
-
-The first attempt at this rule failed the test of 0.1's fixture, because the new release raised the floor itself. So no purge now passes
-a marker of 0.1. That delays the pg's purges until the upload gets a part, closes or expires, which is at most 14 days. The rule is in the
-client, so clients and gateways of 0.4 lack it.
+Refusing both was built (d86d15ff) and reverted. It took an upload of 0.1 for closed if its key had no row and the purge floor was above its
+marker, and let no new purge pass such a marker, which kept 0.1's fixture working. An independent review showed its price: any delete in the pg that
+an earlier release had purged cost an open upload its acknowledged parts. That deletes data without evidence, and breaks P4.
 
 ## Test
 
-`UploadRemainsTest.*Release01*`, `Release01Upload.*`, `test_format_fixtures.py`.
-
-**Independent review.** By reading, the fix holds. It has a price: an open upload of 0.1 loses its acknowledged parts if an earlier release purged any later tombstone of its pg, although nothing shows that it was completed.
+`UploadRemainsTest.HalfDoneCompletionOfRelease01*`, `Release01Upload.*`. The expected failure is
+`UploadRemainsTest.HalfDoneCompletionOfRelease01RestoresNoKeyThatRelease03Purged`.

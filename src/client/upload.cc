@@ -70,13 +70,10 @@ Result<Upload> Upload::parse_handle(RequestRouter& router, MultipartUpload uploa
 }
 
 Task<Result<void>> Upload::close_if_committed() {
-  const ReadRequest request{
-      .key = make_object_key(marker_.object_name), .range = {.length = 0}, .is_for_fence = true};
-  const Result<ReadResult> object = co_await router_->read_key(pool_, request, {timeout_});
+  const Result<ReadResult> object = co_await router_->read_key(
+      pool_, {.key = make_object_key(marker_.object_name), .range = {.length = 0}}, {timeout_});
   RECKON_CO_RETURN_IF_ERROR(object);
-  // An earlier release may have purged the deletion of the completed object.
-  const bool is_unchanged = object->info.get_version() <= marker_version_ &&
-                            object->purge_floor <= get_write_sequence(marker_version_);
+  const bool is_unchanged = object->info.get_version() <= marker_version_;
   const Result<Manifest> manifest = decode_stored<Manifest>(object->data);
   if (is_unchanged && (!manifest || manifest->upload_id != keys_.upload_id)) co_return {};
   co_await try_delete_marker();

@@ -137,7 +137,7 @@ Task<void> ChunkCollector::scan_markers(PoolId pool, KeySpace space) {
       if (!is_chunk_collector(host_, row.pg)) continue;
       const Result<StoredObject> stored = co_await read_key(row.pg, row.key);
       bool is_superseded = false;
-      if (stored) is_superseded = co_await is_marker_superseded(context_, row.pg, *stored);
+      if (stored) is_superseded = co_await find_superseding_sequence(context_, row.pg, *stored) > 0;
       // Only unexpired markers pace the scan, so the pause does not limit the rate of deletions.
       if (is_superseded || has_expired(context_, row, stored)) {
         co_await deletions_.start_task(expire_marker(row.pg, row.key, row.info.get_version()));

@@ -9,21 +9,15 @@
 
 namespace reckon {
 
-namespace {
-
-bool is_release_01_marker(const StoredObject& marker) {
-  return marker.info.tag == kMultipartTag && get_stored_version(marker.data.view()) == 1;
-}
-
-}  // namespace
-
-Task<bool> is_marker_superseded(PgContext& context, PgId pg, const StoredObject& marker) {
+Task<Sequence> find_superseding_sequence(PgContext& context, PgId pg, const StoredObject& marker) {
+  if (marker.info.tag != kMultipartTag) co_return 0;
   const Result<UploadMarker> decoded = decode_stored<UploadMarker>(marker.data);
-  if (!decoded || !is_release_01_marker(marker)) co_return false;
+  if (!decoded || get_stored_version(marker.data.view()) != 1) co_return 0;
   const std::string key = make_object_key(decoded->object_name);
-  if (!is_valid_key(key)) co_return false;
+  if (!is_valid_key(key)) co_return 0;
   co_await context.prefetch_object(pg, key);
-  co_return context.store.find_object(pg, key).get_version() > marker.info.get_version();
+  const ObjectInfo object = context.store.find_object(pg, key);
+  co_return object.get_version() > marker.info.get_version() ? object.sequence : 0;
 }
 
 Task<Sequence> find_purge_limit(PgContext& context, PgView view) {
@@ -42,8 +36,8 @@ Task<Sequence> find_purge_limit(PgContext& context, PgView view) {
       // No completion can read an irreparable marker.
       if (has_error_code(marker, ErrorCode::Corrupt)) continue;
       if (!marker) co_return 0;
-      if (!is_release_01_marker(*marker)) continue;
-      limit = std::min(limit, get_write_sequence(marker->info.get_version()));
+      const Sequence sequence = co_await find_superseding_sequence(context, view.pg, *marker);
+      if (sequence > 0) limit = std::min(limit, sequence - 1);
     }
     if (!scan.next_key) co_return limit;
     request.range.start_key = std::move(*scan.next_key);

@@ -44,13 +44,10 @@ TEST_F(Release01Upload, IsClosedBeforeTheTombstoneOfItsKeyIsPurged) {
 
 TEST_F(Release01Upload, StaysOpenWhileItsKeyIsUnchanged) {
   put_value(a, "other", "value");
-  ASSERT_EQ(run_mutation(a, make_delete("other")), "applied");
+  delete_and_purge_key("other");
   cluster.run_for(1min);
   EXPECT_TRUE(has_marker());
-  // A client would take the upload for closed above this floor.
-  EXPECT_EQ(get_record().purge_floor, a.get_store()->find_object(pg, marker_key).sequence);
   delete_and_purge_key("key");
-  EXPECT_EQ(get_stored_version(a, "other"), 0);
 }
 
 }  // namespace
