@@ -10,15 +10,11 @@ import resource
 import socket
 import statistics
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from botocore.credentials import Credentials
-
 from benchmarks.data_path.measurement import MIB, CsvPrinter, Row
 from benchmarks.gateway.systems import ReckonGateway
-from harness.gateway import create_s3_client
 from harness.processes import RECKON
 
 FAST_SIZES = {"fast_667k_ms": 667_000, "fast_64m_ms": 64 * MIB}
@@ -73,7 +69,8 @@ def run_readers(system: ReckonGateway, arguments: argparse.Namespace,
             deadline = time.monotonic() + 1
             readers = [reader for reader in readers if reader.recv(arguments.rate)]
             time.sleep(max(0, deadline - time.monotonic()))
-        return {"slow_count": len(readers), **measure_state(system, contents)}
+        row: Row = {"slow_count": len(readers), **measure_state(system, contents)}
+    return row
 
 
 def main() -> None:
@@ -91,15 +88,13 @@ def main() -> None:
     with ReckonGateway(arguments.program) as system:
         system.start_cluster()
         key = system.query_json("key", "create", "publisher", "--role=admin")
-        s3 = create_s3_client(f"http://127.0.0.1:{system.port}",
-                              Credentials("publisher", key["secret_access_key"]))
+        s3 = system.create_client("publisher", key["secret_access_key"])
         s3.put_bucket_acl(Bucket="default", ACL="public-read")
         contents = {name: os.urandom(size) for name, size in FAST_SIZES.items()}
         slow_content = os.urandom(arguments.size_mib * MIB)
         objects = contents | dict.fromkeys(map(str, range(arguments.objects)), slow_content)
-        with ThreadPoolExecutor(4) as executor:
-            list(executor.map(lambda name: s3.put_object(Bucket="default", Key=name,
-                                                         Body=objects[name]), objects))
+        for name, content in objects.items():
+            s3.put_object(Bucket="default", Key=name, Body=content)
         printer = CsvPrinter()
         printer.print_row({"slow_count": 0, **measure_state(system, contents)})
         printer.print_row(run_readers(system, arguments, contents))

@@ -6,7 +6,7 @@ import socket
 import subprocess
 import time
 from contextlib import suppress
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import boto3
 from botocore.config import Config
@@ -47,15 +47,18 @@ class S3System(System):
             start_process(*command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         ).pid
 
+    def create_client(self, access_key_id: str, secret: str) -> Any:
+        os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+        return boto3.client(
+            "s3", "us-east-1", endpoint_url=f"http://127.0.0.1:{self.port}",
+            aws_access_key_id=access_key_id, aws_secret_access_key=secret,
+            config=Config(proxies={}),
+        )
+
     def create_bucket(self) -> None:
         """Waits until the bucket accepts a put."""
         wait_until(self.is_listening, "the S3 server to listen")
-        os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-        client = boto3.client(
-            "s3", "us-east-1", endpoint_url=f"http://127.0.0.1:{self.port}",
-            aws_access_key_id=self.access_key_id, aws_secret_access_key=self.secret,
-            config=Config(proxies={}),
-        )
+        client = self.create_client(self.access_key_id, self.secret)
 
         def try_put() -> object:
             with suppress(ClientError):

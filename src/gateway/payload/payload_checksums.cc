@@ -84,7 +84,7 @@ Task<void> PayloadChecksums::add_data(Scheduler& scheduler, Bytes data) {
   co_await wait_for_hashers();
   for (const Check* check : {&md5_, &content_sha256_, &checksum_}) {
     if (!check->hasher) continue;
-    if (data.size() < kMinBackgroundSize) {
+    if (data.size() < kMinBackgroundSize || !check->hasher->is_slow()) {
       check->hasher->add_data(data.view());
     } else {
       scheduler.run_in_background([hasher = check->hasher, data] { hasher->add_data(data.view()); },

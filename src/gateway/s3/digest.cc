@@ -44,6 +44,7 @@ template <typename Crc>
 class CrcHasher final : public Hasher {
  public:
   void add_data(std::string_view data) override { crc_ = Crc::extend_crc(crc_, data); }
+  bool is_slow() const override { return std::is_same_v<Crc, Crc64Nvme>; }
 
   std::string finish_digest() override { return encode_crc(crc_); }
 

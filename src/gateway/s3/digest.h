@@ -18,6 +18,8 @@ class Hasher {
   virtual ~Hasher() = default;
 
   virtual void add_data(std::string_view data) = 0;
+  // Returns whether add_data() takes longer than a handoff of large data to another thread.
+  virtual bool is_slow() const { return true; }
   // Must be the last call.
   virtual std::string finish_digest() = 0;
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <isa-l/crc.h>
+
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <string_view>
@@ -80,8 +82,22 @@ class ReflectedCrc {
   }
 };
 
-using Crc32 = ReflectedCrc<uint32_t, 0xEDB88320>;
-using Crc32c = ReflectedCrc<uint32_t, 0x82F63B78>;
+struct Crc32 : ReflectedCrc<uint32_t, 0xEDB88320> {
+  static Value extend_crc(Value crc, std::string_view data) {
+    return crc32_gzip_refl(crc, reinterpret_cast<const unsigned char*>(data.data()), data.size());
+  }
+};
+
+struct Crc32c : ReflectedCrc<uint32_t, 0x82F63B78> {
+  // `data` has less than 2 GiB.
+  static Value extend_crc(Value crc, std::string_view data) {
+    // The function only reads it.
+    auto* const bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(data.data()));
+    return ~crc32_iscsi(bytes, static_cast<int>(data.size()), ~crc);
+  }
+};
+
+// ISA-L has this one only from release 2.31.
 using Crc64Nvme = ReflectedCrc<uint64_t, 0x9A6C9329AC4BC9B5>;
 
 }  // namespace reckon::gateway
