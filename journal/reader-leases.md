@@ -24,7 +24,7 @@ a week for 5 GiB. The bound is 2% of each primary's capacity, which is about 6% 
 
 ## Limits
 
-- An object of up to 1 MiB is one record, and has no chunks to keep. The gateway keeps it in memory, unless that is scarce and the client has stalled.
+- An object of up to 1 MiB is one record, and has no chunks to keep. The gateway keeps it in memory until its download ends.
 - Leases are not divided among keys, so one reader can use up a primary's share.
 
 `ReaderLease.*` and `test_s3_downloads.py` test it.

@@ -35,4 +35,16 @@ three runs on Zen 5:
 | Slicing by 16, one template for all three CRCs (chosen) | 169-172 | 171-176 |
 | zlib, which has only CRC-32 | 105-112 | |
 
-Carry-less multiplication would be faster still, but the CRC now takes far less than the MD5 that runs beside it.
+CRC-32 and CRC-32C now come from ISA-L, which uses carry-less multiplication, and run on the event loop. Their gain was not measured. CRC-64/NVME
+keeps the tables, because Debian's ISA-L lacks it.
+
+## Multi-buffer MD5
+
+MD5 is 47% of the gateway's CPU samples for puts of 667 kB. Debian has no library that hashes several plain MD5 streams at once: intel-ipsec-mb has only
+HMAC-MD5, and ISA-L's crypto part is not packaged. A prototype with compiler vector extensions took 190 to 315 us per MiB in 16 AVX-512 lanes, against
+1,360 to 1,450 for OpenSSL, on a busy machine.
+
+Each lane is then two to three times slower than a scalar hash, so the lanes pay only from about five uploads that hash at the same moment. With that threshold,
+three alternating runs at 300 to 900 puts a second gave 2,160, 1,758 and 1,758 us of gateway CPU for a put, against 2,408, 2,032 and 2,032. Those runs shared
+their machine with compilers, and the two programs differed in other commits too. That does not justify an MD5 of our own, so it is not used until a quiet
+machine shows its gain at saturation.

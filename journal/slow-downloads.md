@@ -21,7 +21,8 @@ closed after 64 KiB had fetched 8 to 11 MiB. A slow reader of a shared object ke
 | Option | Why not |
 |---|---|
 | Pieces of 64 KiB for every download | 16 requests for each MiB of a fast one |
-| Always release a stalled whole object | It could no longer finish after an overwrite, and the cache may hold the same bytes. It is released only while memory is scarce. |
+| Always release a stalled shared object | The cache may hold the same bytes. It is released only while memory is scarce. |
+| Release an object of up to 1 MiB too | Built first. An overwrite then truncated its download at once, which an independent review found to break P4. So one address still gets `SlowDown` beyond about 1,700 slow downloads of distinct 667 kB objects (computed from its share). |
 | Share `Range: bytes=0-`, as before | A player's probe of a 30 MiB file loaded all of it. |
 
 ## Result

@@ -5,7 +5,7 @@ import socket
 import ssl
 import time
 from contextlib import ExitStack
-from http.client import HTTPResponse, IncompleteRead
+from http.client import HTTPResponse
 
 import pytest
 
@@ -20,7 +20,7 @@ def count_node_read_bytes(cluster):
                for node in cluster.nodes)
 
 
-@pytest.mark.parametrize("size_bytes", [MIB, 5 * MIB, 40 * MIB])
+@pytest.mark.parametrize("size_bytes", [MIB + 5000, 5 * MIB, 40 * MIB])
 def test_stalled_downloads_give_up_their_memory_and_resume(cluster, size_bytes):
     gateway = Gateway(cluster, "gateway.memory_limit=16MiB", "gateway.cache_size=0")
     content = os.urandom(size_bytes)
@@ -65,15 +65,21 @@ def test_tls_download_resumes_after_each_stall(cluster, tmp_path, has_other_user
     assert gateway.read_metric("gateway_download_buffers_released") >= 1
 
 
-def test_released_download_never_continues_with_another_version(cluster):
-    gateway = Gateway(cluster, "gateway.memory_limit=2MiB", "gateway.cache_size=0")
-    cluster.put_object("object", b"a" * MIB)
-    with start_download(gateway, format_head(gateway, "GET", TARGET, {})) as response:
-        wait_until(lambda: gateway.read_metric("gateway_download_buffers_released"), "the release")
-        cluster.put_object("object", b"b" * MIB)
-        with pytest.raises(IncompleteRead) as caught:
-            response.read()
-    assert set(caught.value.partial) == {ord("a")}
+def test_small_objects_stay_in_memory_until_their_downloads_end(cluster):
+    gateway = Gateway(cluster, "gateway.memory_limit=4MiB", "gateway.cache_size=0")
+    content = os.urandom(MIB)
+    with ExitStack() as stack:
+        responses = []
+        for index in range(5):
+            cluster.put_object(str(index), content)
+            head = format_head(gateway, "GET", f"/default/{index}", {})
+            responses.append(stack.enter_context(start_download(gateway, head)))
+        assert (responses[0].status, responses[-1].status) == (200, 503)
+        # A download counts as stalled after 1 s.
+        time.sleep(2.5)
+        for index, response in enumerate(responses):
+            cluster.put_object(str(index), bytes(MIB))
+            assert response.status == 503 or response.read() == content
 
 
 @pytest.mark.parametrize("size_bytes", [16 * MIB, 64 * MIB])

@@ -16,13 +16,13 @@ ObjectStream make_shared_stream(const S3Request& request, const ObjectPath& path
   return {object->stat, std::make_unique<ObjectSource>(request, path, object)};
 }
 
-// `range` ends where that of `reader` does, and begins no earlier.
-ObjectStream make_cluster_stream(const S3Request& request, const ObjectPath& path,
-                                 StreamReader reader, RequestedRange range) {
+S3Result<ObjectStream> make_cluster_stream(const S3Request& request, StreamReader reader,
+                                           uint64_t skipped_size) {
+  Reservation reservation = request.create_memory_reservation();
+  if (reader.is_inline()) RECKON_RETURN_IF_ERROR(reservation.grow_to(reader.get_range_size()));
   ObjectStream stream{.stat = reader.get_stat()};
-  const auto [offset, length] = range.resolve(stream.stat.size_bytes);
-  stream.content =
-      std::make_unique<ObjectSource>(request, path, std::move(reader), offset, offset + length);
+  stream.content = std::make_unique<ObjectSource>(request, std::move(reader), skipped_size,
+                                                  std::move(reservation));
   return stream;
 }
 
@@ -39,7 +39,7 @@ Task<S3Result<ObjectStream>> open_suffix(const S3Request& request, const ObjectP
     RECKON_CO_RETURN_IF_ERROR(reader);
     const uint64_t suffix_offset = range.resolve(reader->get_stat().size_bytes).offset;
     if (suffix_offset >= offset) {
-      co_return make_cluster_stream(request, path, std::move(*reader), range);
+      co_return make_cluster_stream(request, std::move(*reader), suffix_offset - offset);
     }
     offset = suffix_offset;
   }
@@ -52,7 +52,7 @@ Task<S3Result<ObjectStream>> open_range(const S3Request& request, const ObjectPa
   Result<StreamReader> reader =
       co_await StreamReader::open(request.router, path, {offset, length, services.get_timeout()});
   RECKON_CO_RETURN_IF_ERROR(reader);
-  co_return make_cluster_stream(request, path, std::move(*reader), range);
+  co_return make_cluster_stream(request, std::move(*reader), 0);
 }
 
 // Returns null, without reading, if the object is too large to hold in memory.
@@ -96,7 +96,7 @@ Task<S3Result<ObjectStream>> run_transfer(const S3Request& request, const Object
   services.shared.transfers.finish_transfer(name, object.value_or(nullptr));
   RECKON_CO_RETURN_IF_ERROR(object);
   if (*object) co_return make_shared_stream(request, path, *object);
-  co_return make_cluster_stream(request, path, std::move(*reader), {});
+  co_return make_cluster_stream(request, std::move(*reader), 0);
 }
 
 Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const ObjectPath& path) {
