@@ -17,7 +17,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-10](CLIENT-10.md) | Fixed | `close()` waited for calls that began after it |
 | [CLIENT-11](CLIENT-11.md) | Fixed | Transfers that never stalled timed out |
 | [CLIENT-12](CLIENT-12.md) | Fixed | `BufferError` from a failed put, and chunks left by `close()` |
-| [CLIENT-13](CLIENT-13.md) | Fixed in 0.5 | A half-done completion of release 0.1 replaced a later write |
+| [CLIENT-13](CLIENT-13.md) | Partly fixed | A half-done completion of release 0.1 replaced a later write |
 | [CLIENT-20](CLIENT-20.md) | Fixed | A silent first address of a name blocks its other addresses |
 | [CLIENT-21](CLIENT-21.md) | Fixed | Concurrent large gets timed out on a steady link |
 | [CLIENT-30](CLIENT-30.md) | Fixed | A child that was forked directly after `open_writer()` hung |
