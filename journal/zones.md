@@ -22,6 +22,12 @@ an outage. Raising the limit by one gives 4, 4 and 4. In exchange, slots ignore 
 are fewer than the slots. Property tests compare both kinds with a definition that scores every node, and check that one node's
 departure changes only its own position. The fixed vectors of rack pools are unchanged.
 
+| `map simulate`, ns for one placement; median of 9 on an idle machine | 405c2df | 221fd3f9 |
+|---|---|---|
+| Rack pool, 600 nodes | 342 (299 to 467) | 310 (307 to 427) |
+| Rack pool, 10,000 nodes | 1,904 (1,875 to 2,982) | 1,914 (1,894 to 2,895) |
+| Zone pool, 600 nodes in 3 zones; median of 3 | | 443 |
+
 ## The last nodes of a zone
 
 "Distinct zones first" is wrong while a zone fails or returns, since its nodes do not do so in one epoch. With three zones, the
