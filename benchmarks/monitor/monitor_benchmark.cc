@@ -374,11 +374,12 @@ void run_benchmark(const Arguments& arguments) {
       mmap(nullptr, sizeof(Progress), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   RECKON_ASSERT(memory != MAP_FAILED, "mmap failed: {}", std::strerror(errno));
   Progress& progress = *new (memory) Progress();
+  std::deque<ChildProcess> node_processes;
+  // Destroyed first, so that they do not log the exit of every node.
   std::deque<ChildProcess> monitors;
   for (MonitorId id; id.value < kMonitorCount; ++id.value) {
     monitors.emplace_back([&] { run_monitor(setup, id); });
   }
-  std::deque<ChildProcess> node_processes;
   for (uint32_t index = 0; index < setup.count_node_processes(); ++index) {
     node_processes.emplace_back([&] { NodeGroup(setup, progress, index).run_nodes(); });
   }

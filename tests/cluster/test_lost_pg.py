@@ -26,7 +26,8 @@ def test_requests_for_a_lost_pg_fail_without_a_timeout(start_cluster, replaces_d
         cluster.wipe_directories(members)
         cluster.start_daemons(members)
         cluster.wait_until_joined(members)
-    for arguments in (["get", "default/key", "-"], ["put", "default/key", "-"], ["list", "default"]):
+    for command in ("get default/key -", "put default/key -", "list default"):
+        arguments = command.split()
         error = cluster.run_cli(*arguments, "--timeout=60s",
                                 expected_exit_code=ExitCode.UNAVAILABLE).stderr.decode()
         assert "timed out" not in error and "may have been applied" not in error
