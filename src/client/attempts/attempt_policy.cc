@@ -118,11 +118,23 @@ struct Policy {
     return (history.is_large() ? durations::kOutage : kMaxTimeout) + 4 * target.queue_time;
   }
 
+  // Returns whether `attempt` is a read of a blocked pg, which a member that answers is holding.
+  // Another member would only hold it too.
+  bool is_held(const Attempt& attempt) const {
+    return history.kind == RequestKind::Read && age >= kStep && history.last_failure &&
+           history.last_failure->code == ErrorCode::Unavailable &&
+           std::ranges::any_of(observed.targets, [&](const AttemptTarget& target) {
+             return target.path.node == attempt.path.node &&
+                    target.last_reply_time >= attempt.send_time - kStep;
+           });
+  }
+
   // Returns when the operation takes its next step, unless a reply arrives.
   MonotonicTime get_step_time() const {
     if (awaits_reply()) {
       const Attempt& attempt = history.attempts.back();
       const MonotonicTime overdue_time = get_overdue_time(attempt);
+      if (time >= overdue_time && is_held(attempt)) return attempt.send_time + kStep;
       const auto has_queue = [&](const AttemptTarget& target) { return may_have_queue(target); };
       if (time < overdue_time || !std::ranges::all_of(observed.targets, has_queue)) {
         return overdue_time;

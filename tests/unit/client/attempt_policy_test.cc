@@ -205,6 +205,14 @@ TEST(AttemptPolicy, Refusals) {
       {"poll first", refused(ErrorCode::Unavailable, 1ms).at(5ms), "poll on budget"},
       {"then retry", refused(ErrorCode::Unavailable, 1ms).query(5ms).at(5ms),
        "send 0 on budget until 105"},
+      {"no hedge in a blocked pg",
+       make_read()
+           .send(1, 0s)
+           .fail(ErrorCode::Unavailable, 600ms)
+           .send(0, 600ms, Payer::Budget)
+           .set(&AttemptTarget::last_reply_time, kStartTime + 300ms)
+           .at(700ms),
+       "wait until 1100"},
       {"held by the node", refused(ErrorCode::Unavailable, 250ms), "poll on budget"},
       {"requested delay", refused(ErrorCode::Overloaded, 1ms, 300ms), "wait until 301"},
       {"no poll in overload", refused(ErrorCode::Overloaded, 1ms).at(5ms),
