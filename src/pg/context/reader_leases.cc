@@ -43,8 +43,10 @@ bool ReaderLeases::try_retain_bytes(PgId pg, UploadId upload_id, uint64_t size_b
 }
 
 void ReaderLeases::release_bytes(PgId pg, uint64_t size_bytes) {
+  if (size_bytes == 0) return;
   total_retained_bytes_ -= size_bytes;
-  if (size_bytes > 0 && (retained_bytes_.at(pg) -= size_bytes) == 0) retained_bytes_.erase(pg);
+  retained_bytes_.at(pg) -= size_bytes;
+  if (retained_bytes_.at(pg) == 0) retained_bytes_.erase(pg);
 }
 
 uint64_t ReaderLeases::get_retained_bytes(PgId pg) const {

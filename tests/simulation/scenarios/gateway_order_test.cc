@@ -40,6 +40,18 @@ class OverlappingWrites : public StreamingUploads {
     return finish_stalled_call(reply);
   }
 
+  // The put arrives now, and waits for a restart of all members.
+  std::string send_put_across_restart() {
+    S3Call call = earlier_put;
+    const Duration arrival_time = cluster.get_time();
+    crash_nodes({a, b, c});
+    cluster.run_for(1s);
+    start_nodes({a, b, c});
+    wait_for_activation({a, b, c});
+    call.kernel_delay = cluster.get_time() - arrival_time;
+    return send_upload(call);
+  }
+
   // Returns while the first gateway waits for the body, whose content is new.
   Future<S3Reply> start_slow_put(Duration remaining_time = 250ms) {
     ++slow_put_count;
@@ -206,28 +218,14 @@ TEST_F(OverlappingWrites, ClosedUploadOfAnUnchangedKeySurvivesARestartOfAllMembe
 TEST_F(OverlappingWrites, PutOfAnUnchangedKeySurvivesARestartOfAllMembers) {
   expect_success(kPut);
   cluster.run_for(10s);
-  S3Call call = earlier_put;
-  const Duration arrival_time = cluster.get_time();
-  crash_nodes({a, b, c});
-  cluster.run_for(1s);
-  start_nodes({a, b, c});
-  wait_for_activation({a, b, c});
-  call.kernel_delay = cluster.get_time() - arrival_time;
-  EXPECT_EQ(send_upload(call), "");
+  EXPECT_EQ(send_put_across_restart(), "");
   EXPECT_EQ(read_object(), "earlier");
 }
 
 TEST_F(OverlappingWrites, PutOfARecentKeySurvivesARestartOfAllMembers) {
   expect_success(kPut);
   cluster.run_for(1s);
-  S3Call call = earlier_put;
-  const Duration arrival_time = cluster.get_time();
-  crash_nodes({a, b, c});
-  cluster.run_for(1s);
-  start_nodes({a, b, c});
-  wait_for_activation({a, b, c});
-  call.kernel_delay = cluster.get_time() - arrival_time;
-  const std::string error_code = send_upload(call);
+  const std::string error_code = send_put_across_restart();
   EXPECT_EQ(send_upload(earlier_put), "") << "a retry";
   expect_known_bug("S3-25", [&] { EXPECT_EQ(error_code, ""); });
 }
