@@ -1,0 +1,49 @@
+# Fault check of release 0.5
+
+Release 0.5 adds slow nodes, zones, the location table, I/O threads and new client attempts. A tester who wrote none of them
+read their changes and checked P1 to P4 and P8 on real processes, at commits from 8f55eee6 to 7c071c5c. The machine was
+overloaded throughout, so no latency was judged.
+
+## Findings
+
+Reading found both, and a directed test then reproduced each. No random run showed either.
+
+| Finding | Cause | Result |
+|---|---|---|
+| A store returned an old version after an overwrite | Replay marked a corrupt pending record with a location without a size. For a record within one 256-byte unit, that location matched the table's entry, and entered the row cache as a placeholder. The overwrite therefore left the old entry, from which the next scrub restored the old row. | Fixed in 71156a58; `LocationTableTest.CorruptEntriesOfTheCheckpoint*` |
+| Deleted data stayed while a node was slow: 60 of 120 chunks, with one slow node of six | A substitute without the history confirms no collection, and a slow node is never marked out. | Since eed03ff4, substitutes below 80% of their disks copy the history after an hour. Not repeated on real processes. |
+
+Clients that are killed during large puts, five a second, delayed another client of the same key by seconds, at times
+beyond its timeout of 30 s. Its puts waited in the primaries' queues, and its reads were unaffected. Release 0.4 had delays
+of up to 20 s under that load. One run of each does not show a regression.
+
+## Runs
+
+`check_history` checked each `reckon bench --history`, with a final read of every written key, and rejected a history in which
+one get was changed to an older version. Faults overlapped. Between two moments of full health, they damaged at most two
+storage disks, or one zone and one more node. Except for the last two rows, all runs included kills, pauses and monitor failures.
+
+| Cluster | Further faults | Runs | Operations |
+|---|---|---|---|
+| 9 nodes | 414 slow marks from bursts of SIGSTOP; wiped, rolled-back and lost disks; weight 0; `ok-to-stop`; SIGTERM; a wiped monitor | 7 | 2,308,650 |
+| 8 nodes, upgraded from 0.4, with clients of both releases | The same, with 82 slow marks | 4 | 1,362,712 |
+| 12 nodes in 3 zones | A zone and its monitor destroyed, lost or paused, then one more node killed or wiped; 165 slow marks | 4 | 1,204,834 |
+| 4 nodes, 200,000 objects, a checkpoint every 2 MiB | Flipped bytes, wiped and rolled-back disks, scrubs, a pool deleted and created again | 2 | 2,680,503 |
+| The same, and objects of up to 1 MiB | Nodes switching between 0.4 and 0.5, and then `finalize` | 1 | 2,182,085 |
+| 3 nodes, 2,100,000 objects | Flipped bytes, scrubs | 1 | 4,864,722 |
+| 5 nodes, objects of up to 3 MiB | Flipped bytes, full stores, clients killed during transfers | 4 | 161,413 |
+| 3 nodes, objects of up to 1 MiB | Up to 600 clients killed during transfers | 2 | 4,627 |
+| 3 nodes on one loop device, ext4 with io_uring and XFS with threads | 36 shutdowns of the file system without a flush; sizes and ranges around each threshold, checked against a model | 2 | 89,277 |
+
+No answer was wrong, no acknowledged write was lost, and no daemon crashed. Also:
+
+- 37,686 listings in the first three clusters, from clients of both releases where allowed, equaled their writer's model.
+- A client of 0.4 was refused by the cluster with a zone pool, with the documented message.
+- After 600 killed clients, each node returned from 183 MiB to below 90 MiB, and had 10 to 26 more descriptors than at the start.
+- Eight readers finished replaced or deleted objects of 20 MiB after 59 s, during which each node was killed in turn. The chunks were
+  collected within 30 s of the close.
+
+## Not covered
+
+Partitions and packet loss, P5 to P7, the time bound of P9, S3, quotas, the upgrade of a stopped cluster older than 0.4, shards,
+damaged index files, and a power loss that tears a sector.
