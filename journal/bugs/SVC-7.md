@@ -17,11 +17,11 @@ nodes are down after 1.5 s, as is one whose disk has a bandwidth limit.
 node down for good, if all disks had lost their bandwidth. Ending those writes after 45 s only postponed the slow disk's return, and the same tester
 again kept a node down, by a stale result. It was reverted. Telling the two cases apart needs the same test on nodes that are up.
 
-**Tests.** `RackFailureTest.RecentDelaysInOtherRacksDisableTheRackTimeout`, `ServiceDelay.ThreeNodesWithSlowDisksAreMarkedDown` and `FewSlowDisks.*`.
+**Tests.** `RackFailureTest.RecentDelaysInOtherRacksDisableTheRackTimeout`, `ServiceDelay.ThreeNodesWithSlowDisksAreMarkedSlow` and `FewSlowDisks.*`.
 
 | Still open | Expected failure |
 |---|---|
-| A disk with only a bandwidth limit passes the 4 KiB test writes, so it returns after each hold-down. | `FewSlowDisks.WithABandwidthLimitStayDown` |
+| A disk with only a bandwidth limit passes the 4 KiB test writes, so it returns. It is now [marked slow](../slow-nodes.md), for periods that double from 30 s to 32 minutes. | None; `FewSlowDisks.WithABandwidthLimitStaySlowForDoublingPeriods` checks the periods |
 | A much slower machine is marked down in an overload. [hot-keys.md](../hot-keys.md) has a failed attempt. | `SlowMachine.StaysUpInAnOverload` |
 | Hot keys near capacity fail some calls. | `HotKeys.FailNoOperationNearTheCapacity` |
 

@@ -1,0 +1,69 @@
+# Slow nodes leave the replica sets
+
+## Problem
+
+At full size, release 0.4 met the SLO at a quarter of the limit with 44% of the cores idle
+([where-the-time-goes.md](where-the-time-goes.md)). A tenth of the machines ran at about half speed, and every put waits for the
+slowest of three. Reads already avoided those machines ([slow-machines.md](slow-machines.md)). The only remedy for writes was to mark
+a working node down.
+
+## The flag
+
+| Option | Result |
+|---|---|
+| Move only the primary role | Insufficient: at healthy primaries, 3.3 to 3.8% of the writes still took over 50 ms. |
+| Drain the node | Restores the p99, but copied 150 MB in 20 s when the slow set moved. |
+| Mark it down | Its data counts as absent, so some pgs block, which needed a scan for dispensable nodes. |
+| A flag that placement treats as down, and everything else as up (kept) | That scan is gone. |
+
+Placement makes no exception for a slow node that a pool needs, because clients of 0.4 must compute the same sets: on the wire the
+node is down. The monitors instead clear such flags in the epoch of the change that causes the need.
+
+## The signal
+
+The heartbeat's median timer delay hides bursts. A timer now samples whether the loop would wait for over 5 ms. Ordinary steal comes in
+shorter bursts: on virtual machines with 6 to 10% of it and spare cores, the median node reported 0%, and the marked ones 14 to 30%.
+
+The real runs used 50 nodes on tmpfs, five on each of ten cores of an AMD EPYC, with 30,000 `video` operations a second from 2,000
+clients. SIGSTOP took 10% of each core in bursts of 3 ms, and 50% of one in bursts of 25 ms. The window was 10 s, and the moving set
+moved at its start. Both cases ran at once on 16 cores each, alternately for both commits. No operation failed, and no node was marked down.
+
+| p99 over the healthy p99 | 405c2df | eed03ff4 |
+|---|---|---|
+| Fixed set, writes | 4.74, 5.46, 5.26 | 1.03, 1.05, 1.09 |
+| Fixed set, reads | 1.42, 2.30, 2.33 | 1.02, 1.04, 1.05 |
+| Moving set, writes | 7.30, 5.19, 6.44 | 2.68, 1.77, 1.48 |
+| Moving set, reads | 2.19, 2.22, 2.44 | 1.85, 1.45, 1.26 |
+
+The healthy write p99 was 18 to 21 ms. In two moving runs only the second of the move was slow, which is the time for detection. In the
+first, all ten seconds were, so some node was probably not marked; the run kept no log. A simulated form is `reckon_flap_simulator --separate --nodes 50
+--racks 10 --pgs 2048 --clients 200 --rate 10000 --steal 0.1 --steal-ms 6 --sync-ms 2 --fault slow`. At 22b436b8 its write p99 was 8 ms, as
+without a fault, 67 ms with `--max-slow-percent 0`, and 24 ms with `--fault moving-slow`.
+
+## Wrong guesses
+
+- **"A threshold relative to the median is safe under any load."** On 15 virtual machines with four nodes and four cores each, 15% idle, the
+  first version had a read and write p99 of 262 and 557 ms, against 102 and 311 ms for 0.4 (with half the steal). Load itself stalled the nodes. A marked
+  node looked recovered, its load made the next one slow, and the median rose from 7 to 28% with a fifth of the nodes marked. A slow node now needs four times
+  the median, the limit shrinks near saturation, and no node replaces another there. One seed of `--separate --machine-nodes 4 --machine-cores 2 --nodes 60 --racks 15
+  --pgs 1024 --clients 40 --slowdown 30 --steal 0.12 --steal-ms 10 --sync-ms 5 --warmup 10 --duration 40 --fault kill` gives the table below.
+  The correction has not run on virtual machines.
+
+  | Read / write p99, ms | No flags | First version | Kept |
+  |---|---|---|---|
+  | `--rate 9500` | 116 / 929 | 117 / 802 | 108 / 840 |
+  | `--rate 10500` | 154 / 1,512 | 342 / 1,026 | 136 / 1,106 |
+
+- **"Any log write is traffic."** Peering alone then marked nodes of a starting cluster, which did not converge.
+- **"A node returns after a period without one bad report."** Noise restarts that period for ever, so bad time is now subtracted. An idle cluster's
+  median is also lower than a slow node's own share, because a busy loop meets more steal; 12 of 6,300 seeds never converged.
+- **"A slow holder can stay for ever."** A model reviewer showed that its pgs then collect no chunks. Substitutes now copy after an hour.
+- **"The reply's list can shrink to 16 nodes."** `HotKeys.MachinesThatSaturate*` then had 777 to 5,553 failures. The limit is still 128, but nodes whose
+  lateness is explained by stalls are omitted.
+- **"A queue on the link can set the flag too."** The rule was a link delay above 100 ms and twice the median, for 1 s, at less than the median work. In
+  the closed loop of [SVC-4](bugs/SVC-4.md) it marked nodes 22 times where four were slow, and 160 calls still failed. It is not in the product.
+
+## Costs
+
+A repaired disk returns after 30 s instead of 2 to 5 s. A disk with only a bandwidth limit still returns and slows the writes again, at doubling
+intervals. Before `finalize`, slow disks in several racks count as overload and stay up.
