@@ -18,8 +18,9 @@ The location table tells which records are live, and reports each change ahead o
 is corrupt. Only then are the rows that refer to that segment read one by one.
 
 The old scrub also looked up the object row of each sequence row, which was a second random read. Each table is now scanned in its
-own order and compared with the maintained digests, which proves that both list the same versions. It no longer compares their
-tombstone flags. A row is written once with its flag, so only damage could change it, and the block checksums detect that.
+own order and compared with the maintained digests, which proves that both list the same versions. That first
+missed an object row that had become a tombstone, so the object table is compared with the digest of the existing objects too. The
+tombstone flag of a sequence row is checked when a copy or a purge uses it.
 
 ## Result
 

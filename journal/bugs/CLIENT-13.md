@@ -32,3 +32,5 @@ an earlier release had purged cost an open upload its acknowledged parts. That d
 
 `UploadRemainsTest.HalfDoneCompletionOfRelease01*`, `Release01Upload.*`. The expected failure is
 `UploadRemainsTest.HalfDoneCompletionOfRelease01RestoresNoKeyThatRelease03Purged`.
+
+**Independent review.** The argument holds: the two executions leave the same state, and need opposite answers.

@@ -56,6 +56,14 @@ void count_version(IndexedPg& pg, std::string_view key, const ObjectInfo& info, 
   }
 }
 
+// A row counts in the digest of all versions and, unless it is a tombstone, in that of the objects.
+VersionDigest compute_row_digest(std::string_view key, const ObjectInfo& info) {
+  const VersionDigest version = VersionDigest::from_version(key, info.sequence);
+  VersionDigest digest = version;
+  if (info.exists()) digest += version;
+  return digest;
+}
+
 }  // namespace
 
 void IndexedPg::add_version(std::string_view key, const ObjectInfo& info) {
@@ -219,7 +227,9 @@ Task<void> ObjectIndex::verify_rows(
   const std::string prefix{IndexKey(IndexTable::Objects)};
   verification_ = {prefix};
   for (const auto& [pg, pg_state] : state_.pgs) {
-    verification_->remainders[pg_state.generation] = pg_state.range_digests.sum_digests();
+    VersionDigest& remainder = verification_->remainders[pg_state.generation];
+    remainder = pg_state.range_digests.sum_digests();
+    remainder += {pg_state.object_count, pg_state.object_hash_sum};
   }
   while (verification_) {
     const std::vector<ObjectRowEntry> entries =
@@ -237,7 +247,7 @@ std::vector<ObjectRowEntry> ObjectIndex::verify_step(ScanStep step) {
     const auto [pool, key] = parse_object_row_key(step.get_key());
     ObjectRow row = decode_object_row(step.get_value());
     if (!is_visible(pool, row)) continue;
-    remainders[row.generation] += -VersionDigest::from_version(key, row.info.sequence);
+    remainders[row.generation] += -compute_row_digest(key, row.info);
     if (row.has_record()) {
       locations_.verify_location(locations_.hash_key(row.generation, key), row.location);
     }
@@ -261,7 +271,7 @@ void ObjectIndex::update_verification(PoolId pool, std::string_view key, const O
       std::string_view(make_object_row_key(pool, key)) < verification_->next_row_key) {
     return;
   }
-  const VersionDigest digest = VersionDigest::from_version(key, row.info.sequence);
+  const VersionDigest digest = compute_row_digest(key, row.info);
   verification_->remainders[row.generation] += is_added ? digest : -digest;
 }
 

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "common/stored_value.h"
 #include "simulation/runtime/seeded_random.h"
 #include "store/index/index_key.h"
+#include "store/index/object_index.h"
 #include "store/index/rocksdb_index.h"
 #include "unit/store/disk_store_harness.h"
 
@@ -54,12 +56,16 @@ class SilentRowLossTest : public testing::Test {
   }
 
   void erase_row_and_restart(const IndexKey& key) {
+    edit_index_and_restart([&](Index& index) { index.erase_value(key); });
+  }
+
+  void edit_index_and_restart(absl::FunctionRef<void(Index&)> edit_index) {
     {
       Simulation simulation;
       SimulatedProcess& process = simulation.add_machine("editor").start_process();
       const auto index = open_rocksdb_index(process, process.get_file_system(),
                                             harness_.options.directory / kIndexDirectoryName, {});
-      index.value()->erase_value(key);
+      edit_index(*index.value());
       ASSERT_TRUE(index.value()->begin_checkpoint()());
     }
     ASSERT_TRUE(harness_.restart_store());
@@ -88,6 +94,18 @@ TEST_F(SilentRowLossTest, ScrubFindsAMissingObjectRowAndTheRebuildRestoresIt) {
   EXPECT_EQ(harness_.get_store().get_replica(kTestPg).claims, (RangeSet{{{0, kObjectCount}}}));
   EXPECT_TRUE(harness_.read_object(kTestPg, make_object_key("600")) ==
               make_test_object("600", 600, 100));
+}
+
+TEST_F(SilentRowLossTest, ScrubFindsAnObjectRowThatHasBecomeATombstone) {
+  edit_index_and_restart([](Index& index) {
+    const IndexKey key = make_object_row_key(kTestPg.pool, make_object_key("600"));
+    ObjectRow row = decode_object_row(index.find_value(key));
+    row.info.kind = ObjectKind::Tombstone;
+    index.put_value(key, encode_stored(row).view());
+  });
+  harness_.get_store().start_scrub();
+  harness_.run_until([&] { return !harness_.get_store().get_statistics().is_scrubbing; }, 1min);
+  EXPECT_TRUE(has_error_code(harness_.loop_status, ErrorCode::Corrupt));
 }
 
 }  // namespace
