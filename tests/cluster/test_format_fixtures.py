@@ -36,6 +36,8 @@ class RestoredCluster(UnstartedCluster):
 def check_monitor_state(cluster, expected):
     for pool in expected["map"]["pools"]:
         pool.update({"protected": False, "quota_bytes": None, "state": "active"} | pool)
+    for node in expected["map"]["nodes"]:
+        node.update({"zone": None, "slow": False} | node)
     expected["map"]["settings"].setdefault("min_client_level", 0)
     assert cluster.query_json("map", "show", expected["map"]["epoch"]) == expected["map"]
     assert cluster.query_json("node", "show", 0)["store_id"] == (
