@@ -1,6 +1,7 @@
 """Streamed puts and gets are atomic under faults, use little memory and leave no chunks behind."""
 
 import os
+import signal
 import subprocess
 
 from harness.processes import (
@@ -46,17 +47,39 @@ def test_killed_put_leaves_the_previous_version(cluster):
     assert cluster.get_object(KEY) == b"previous"
 
 
-def test_stalled_get_fails_after_an_overwrite_releases_its_chunks(cluster):
-    old_content = os.urandom(30 * MIB)
-    cluster.put_object(KEY, old_content)
-    get = start_stream(cluster, "get")
-    head = get.stdout.read(MIB)
-    cluster.put_object(KEY, os.urandom(2 * MIB))
+def wait_until_old_chunks_are_released(cluster):
     for node in cluster.nodes:
         wait_until(
             lambda: cluster.read_metric(node, "reckon_store_live_bytes") < 3 * MIB,
             f"{node} to release the old chunks",
         )
+
+
+def test_stalled_get_finishes_the_overwritten_version(cluster):
+    old_content = os.urandom(30 * MIB)
+    cluster.put_object(KEY, old_content)
+    get = start_stream(cluster, "get")
+    head = get.stdout.read(MIB)
+    cluster.put_object(KEY, os.urandom(2 * MIB))
+    wait_until(lambda: any(cluster.read_metric(node, "pg_chunks_retained_for_reader")
+                           for node in cluster.nodes), "the end of the grace period")
+
+    is_identical = head + get.stdout.read() == old_content
+    assert is_identical, get.stderr.read()
+    assert get.wait(TIMEOUT_S) == 0
+    wait_until_old_chunks_are_released(cluster)
+
+
+def test_stopped_get_fails_after_an_overwrite_releases_its_chunks(cluster):
+    old_content = os.urandom(30 * MIB)
+    cluster.put_object(KEY, old_content)
+    get = start_stream(cluster, "get")
+    head = get.stdout.read(MIB)
+    # A stopped process does not renew its reader lease.
+    get.send_signal(signal.SIGSTOP)
+    cluster.put_object(KEY, os.urandom(2 * MIB))
+    wait_until_old_chunks_are_released(cluster)
+    get.send_signal(signal.SIGCONT)
 
     assert old_content.startswith(head + get.stdout.read())
     assert get.wait(TIMEOUT_S) == ExitCode.ERROR
