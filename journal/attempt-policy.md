@@ -39,6 +39,7 @@ shards a term in `AttemptObserver::record_reply()`, and a streamed object an att
 | An operation gives up its permit when it finds a relay | 64 puts over 21 broken links took 3.7 s instead of under 2.5, behind a window of 1. |
 | Large reads prefer the member with the shortest reported queue | Goodput of 102 instead of at least 120 at twice the capacity |
 | An attempt through a former relay counts as one on the direct link | 7 of about 760 seeds missed P9. In the one that was traced, the relay failed, and nothing repeated the request. `RelaySearchTest.PutLeaves*` |
+| A read is hedged while a member of its blocked pg holds it | 5.6 refusals a second, against 4.2 in release 0.4 and 4.7 without such hedges |
 | At most three unanswered transmissions, without a time | 20,000 logical clients on one thread left a dead monitor three at a time. |
 
 ## Hot objects

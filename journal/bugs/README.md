@@ -176,7 +176,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [STORE-34](STORE-34.md) | Fixed | A failed removal of the quarantine was never repeated |
 | [STORE-40](STORE-40.md) | Open | An irreparable object keeps the garbage of its segment |
 | [STORE-41](STORE-41.md) | Open | On a small btrfs disk, a fast fill uses up the reserve |
-| [SVC-1](SVC-1.md) | No known miss | P9 is missed when several faults coincide |
+| [SVC-1](SVC-1.md) | Partly fixed | P9 is missed when several faults coincide |
 | [SVC-2](SVC-2.md) | Fixed | A recurring one-way partition makes puts time out |
 | [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |
 | [SVC-4](SVC-4.md) | Partly fixed | Calls time out in a closed loop over many clients |

@@ -45,6 +45,8 @@ so none was removed at first. These changes then met the target, in the simulato
 | Attempts keep their permits meanwhile | 1.218 |
 | After a monitor's first answer, a datagram precedes the ping | 1.194 |
 
+The script with real processes has not been run on a quiet machine since. At a load average of about 100, 42% of its calls failed with release 0.4, and 51% beside it with these changes.
+
 A timeout of at least 250 ms after the cut-off gained nothing: the duplicate replies were not those of hedges.
 
 **Cost.** For up to 3 s after a cut-off or repeated loss, a read is hedged only after 1 s.
