@@ -85,9 +85,10 @@ Seeds 9403492 and 9403582 missed the bound at 405c2df. In both, an idle client p
 | The first reply of a node ended that silence. The node had a mark of a lost packet that was 77 or 24 s old, so the client assumed the end of a cut-off, and congestion. | Only a loss during the silence counts. | `LossesOfAnEarlierFault*`: 6.9 s without both changes |
 | In congestion a successful ping selected no relay, and a relay served only the operation that had found it. The others waited for the budget, which polls used up. | A relay is a new path for every operation ([attempt-policy.md](../attempt-policy.md)). | `RelayThatOneOperationFinds*`: 3.7 s without it |
 
-**Still open.** Of about 4,000 seeds from 72000000, on the first version of that policy, 72003724 missed the bound. Three of the pg's four members were cut off from
+**Still open.** Of 4,000 seeds from 72000000, on the first version of that policy, two missed the bound. 56 stalls took 3 to 4 s, and 2 took 4 to 5 s. In 72003724, three of the pg's four members were cut off from
 the core. After an election the leader marked the primary down at 3.0 s, and its successor only then began to search for paths to its peers. The client's requests
-reached the pg, which refused them as peering. The servers find such nodes one after another. This case has no scripted scenario yet.
+reached the pg, which refused them as peering. The servers find such nodes one after another. In 72003878, an election
+preceded the marking down of a node without a path to its peers, at 4.7 s. Neither has a scripted scenario yet.
 
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.
 The earlier relays also made more calls to hot keys fail, which has been corrected ([SVC-7](SVC-7.md)).
