@@ -44,6 +44,8 @@ Task<Result<Epoch>> MembershipService::handle_request(ChangeMonitorsRequest requ
                       : fmt::format("remove monitor {}", request.id);
   const Result<const AdminChange*> original =
       context_.state.get_change_log().find_change(request.origin.id);
+  // A deposed leader lacks the ids that its successor has issued.
+  if (!original) RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   RECKON_CO_RETURN_IF_ERROR(original);
   if (*original == nullptr) {
     if (std::exchange(is_changing_, true)) {

@@ -40,6 +40,8 @@ PoolDeleter::PoolDeleter(const MonitorContext& context, EditQueue& edits,
 Task<Result<Epoch>> PoolDeleter::handle_request(DeletePoolRequest request) {
   const ChangeId id = request.origin.id;
   const Result<const AdminChange*> original = context_.state.get_change_log().find_change(id);
+  // A deposed leader lacks the ids that its successor has issued.
+  if (!original) RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   RECKON_CO_RETURN_IF_ERROR(original);
   // The sender repeats the request while it waits, which must not multiply the listings.
   if (*original == nullptr && starting_changes_.insert(id).second) {

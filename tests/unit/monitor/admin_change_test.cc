@@ -48,6 +48,20 @@ TEST_F(AdminChangeTest, RefusedRequestStaysRefused) {
   EXPECT_THAT(call_leader(deletion), fails_with(ErrorCode::ConditionFailed));
 }
 
+TEST_F(AdminChangeTest, LeaderWithoutAMajorityRefusesNoIdAsUnknown) {
+  DeletePoolRequest deletion = assign_id(DeletePoolRequest{.pool = kPg.pool});
+  // A successor could have issued this id.
+  deletion.origin.id.min_number += 10;
+  EXPECT_THAT(call_leader(deletion), fails_with(ErrorCode::InvalidArgument));
+  const size_t leader_index = wait_for_leader();
+  for (size_t index = 0; index < kMonitorCount; ++index) {
+    if (index != leader_index) monitor_machines_[index]->crash();
+  }
+  const Result<Epoch> result = call_leader(deletion);
+  ASSERT_FALSE(result);
+  EXPECT_NE(result.error().code, ErrorCode::InvalidArgument) << result.error().message;
+}
+
 TEST_F(AdminChangeTest, LateRetriesUndoNoLaterChange) {
   const auto creation = assign_id(CreateKeyRequest{key_});
   const auto revocation = assign_id(RevokeKeyRequest{key_.name});
