@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.processes import TIMEOUT_S
 
 MIB = 1 << 20
 
@@ -185,3 +186,20 @@ def test_seeking_never_mixes_versions(python_client):
             for position in (2 * MIB, 0):
                 reader.seek(position)
                 assert reader.read(1) == bytes(1)
+
+
+def test_reader_of_a_version_that_is_too_large_to_retain_fails(reckon, start_cluster):
+    # Readers may retain 2% of a store.
+    cluster = start_cluster("--set=store.capacity=256MiB", monitor_count=1, node_count=3)
+    with reckon.Client(cluster.config_path) as client:
+        client.put("default", "film", bytes(8 * MIB))
+        with client.open_reader("default", "film") as reader:
+            overwrite_time = time.monotonic()
+            client.put("default", "film", b"1" * 8 * MIB)
+            with pytest.raises(reckon.ObjectChangedError):
+                while time.monotonic() < overwrite_time + TIMEOUT_S:
+                    for position in (7 * MIB, 0):
+                        reader.seek(position)
+                        assert reader.read(1) == bytes(1)
+                    time.sleep(0.2)
+            assert time.monotonic() >= overwrite_time + 10
