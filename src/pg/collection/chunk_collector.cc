@@ -289,7 +289,7 @@ Task<void> ChunkCollector::queue_abandoned_extents(ClosedUpload upload) {
 }
 
 Task<void> ChunkCollector::queue_deletion(ClosedUpload upload) {
-  while (deletion_queue_.size() == kMaxQueueLength) {
+  while (deletion_queue_.size() >= kMaxQueueLength) {
     co_await sleep_for(context_.scheduler, context_.options.upload_scan_step_delay);
   }
   add_to_queue(std::move(upload));
