@@ -208,6 +208,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [TIME-5](TIME-5.md) | Fixed | The first put after a restart failed at once |
 | [TIME-6](TIME-6.md) | Fixed | Deletions were late by up to the object's age |
 | [FUTURE-WAITER](FUTURE-WAITER.md) | Fixed | A second waiter replaced the first on a `Future` |
+| [deposed-leader-change-id](deposed-leader-change-id.md) | Fixed | A deposed leader refuses the id of an executed change |
 | [refused-membership-change](refused-membership-change.md) | Fixed | A refused membership change executes later |
 | [suspected-faults](suspected-faults.md) | Verdicts | Verdicts on the faults that were suspected in release 0.3 |
 | [suspected-pg-faults](suspected-pg-faults.md) | Verdicts | Suspected faults in the pg layer |

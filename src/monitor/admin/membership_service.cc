@@ -125,6 +125,7 @@ Task<Result<Epoch>> MembershipService::handle_request(ReplaceMonitorRequest requ
   while (is_changing_) co_await sleep_for(context_.scheduler, context_.options.paxos.tick_interval);
   const Result<const AdminChange*> original =
       context_.state.get_change_log().find_change(request.origin.id);
+  if (!original) RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   RECKON_CO_RETURN_IF_ERROR(original);
   if (*original == nullptr) {
     is_changing_ = true;

@@ -1,4 +1,5 @@
 #include "monitor/state/change_log.h"
+#include "protocol/membership_messages.h"
 #include "unit/monitor/monitor_fixture.h"
 
 namespace reckon {
@@ -11,6 +12,21 @@ class AdminChangeTest : public MonitorFixture {
   Request assign_id(Request request) {
     request.origin.id = call_leader(BeginChangeRequest{}).value();
     return request;
+  }
+
+  template <ChangeRequest Request>
+  void expect_only_a_majority_refuses_id(Request request) {
+    request = assign_id(std::move(request));
+    // A successor could have issued this id.
+    request.origin.id.min_number += 10;
+    EXPECT_THAT(call_leader(request), fails_with(ErrorCode::InvalidArgument));
+    const size_t leader_index = wait_for_leader();
+    for (size_t index = 0; index < kMonitorCount; ++index) {
+      if (index != leader_index) monitor_machines_[index]->crash();
+    }
+    const Result<Epoch> result = call_leader(request);
+    ASSERT_FALSE(result);
+    EXPECT_NE(result.error().code, ErrorCode::InvalidArgument) << result.error().message;
   }
 
   bool has_key(const std::string& name) {
@@ -49,17 +65,15 @@ TEST_F(AdminChangeTest, RefusedRequestStaysRefused) {
 }
 
 TEST_F(AdminChangeTest, LeaderWithoutAMajorityRefusesNoIdAsUnknown) {
-  DeletePoolRequest deletion = assign_id(DeletePoolRequest{.pool = kPg.pool});
-  // A successor could have issued this id.
-  deletion.origin.id.min_number += 10;
-  EXPECT_THAT(call_leader(deletion), fails_with(ErrorCode::InvalidArgument));
-  const size_t leader_index = wait_for_leader();
-  for (size_t index = 0; index < kMonitorCount; ++index) {
-    if (index != leader_index) monitor_machines_[index]->crash();
-  }
-  const Result<Epoch> result = call_leader(deletion);
-  ASSERT_FALSE(result);
-  EXPECT_NE(result.error().code, ErrorCode::InvalidArgument) << result.error().message;
+  expect_only_a_majority_refuses_id(DeletePoolRequest{.pool = kPg.pool});
+}
+
+TEST_F(AdminChangeTest, LeaderWithoutAMajorityRefusesNoIdOfAMonitorRemoval) {
+  expect_only_a_majority_refuses_id(ChangeMonitorsRequest{.id = options_.monitors[2].id});
+}
+
+TEST_F(AdminChangeTest, LeaderWithoutAMajorityRefusesNoIdOfAMonitorReplacement) {
+  expect_only_a_majority_refuses_id(ReplaceMonitorRequest{options_.monitors[2]});
 }
 
 TEST_F(AdminChangeTest, LateRetriesUndoNoLaterChange) {
