@@ -38,7 +38,7 @@ TEST(Balancer, BalancesWithinUnequalZones) {
   EXPECT_GT(plan.max_load_before, 1.1 * 4 / 3);
   EXPECT_LE(plan.max_load_after, 1.03 * 4 / 3);
   for (const auto& [id, correction] : plan.corrections) {
-    EXPECT_NEAR(correction, kUnitWeight, kUnitWeight / 2) << id.value;
+    EXPECT_NEAR(correction, kUnitWeight, kUnitWeight / 2.0) << id.value;
   }
 }
 
