@@ -51,6 +51,22 @@ Four changes followed:
 | A read whose data is omitted does not read its header | A client that asks by datagram or on a busy connection caused two disk reads for each large get. Not measured alone. |
 | A frame that is alone is sent on the loop | At 400 uncached gets a second on a busy Zen 4 guest: 1,038 and 1,111 us per MiB against 1,185 and 1,188, and 7.8 sleeps against 10. Release 0.4 took 1,027 and 1,040. |
 
+## Result
+
+[performance.md](../docs/performance.md#large-objects) has the figures with all four changes. The loops' time fell to 0.4 to 0.6 times
+that of release 0.4, and one process serves 1.9 times the cached gets. The other targets were missed:
+
+| Measure | Target | Measured |
+|---|---|---|
+| CPU time of an uncached get / a put on disk, over release 0.4 | 0.6 | 0.98 / 0.90 |
+| Replicated puts of one process on tmpfs, over release 0.4 | 2 | 1.35, with the loops half idle. The next limit is not identified; one log write and one segment allocation run at a time. |
+| Cached get / put over encrypted Ceph | 1.5 / 2 | 1.03 / 1.34, with most of the guest's cores busy in the gets |
+
+One node's cached get costs half as much CPU time again as before. With twice the rate, more of the guest's hardware threads share a core, but we did not
+separate that from the handoffs.
+
+`reckon put` now hashes on a second thread, which gained 27% for 1 GiB. A larger chunk window was not tried again.
+
 ## What stands in the way
 
 The target was 0.6 times the CPU time of release 0.4. These are the first version's profiles on the Zen 3 guest, in us per MiB:
