@@ -199,7 +199,11 @@ def test_monitor_recovery_keeps_the_zones(zoned_cluster):
     cluster = zoned_cluster
     cluster.kill_daemons(cluster.monitors[:1])
     cluster.add_node("rack8")
+    pg_count = cluster.query_json("status")["pgs"]["total"] + 8
     cluster.run_cli("pool", "create", "late", "--pgs=8")
+    # `monitor recover` refuses a pg that no node has activated.
+    cluster.wait_for_status(lambda status: status["pgs"]["healthy"] == pg_count,
+                            "every pg of the new pool to serve")
     cluster.run_cli("put", "late/key", "-", "--timeout=60s", stdin=b"value")
     zones = get_zones(cluster)
     lost_nodes = [node for node in cluster.nodes if zones[node.id] == "zone1"]
