@@ -46,9 +46,17 @@ run has a read p99 of 29 to 112 ms from second 15.
 - **"A write should also wait if any member is slow."** It gained nothing: 6,228 failures at 2.2, against 5,861.
 - **"With the later steps, the wait is no longer needed."** Without it, three seeds at 2.3 had 29 to 1,910 failures, and none recovered.
 
-## A much slower machine is still marked down
+## An isolation must last for two round trips
 
-With `--load 1.6 --slow-link-factor 0.4`, the start of the clients overloads one machine, and its nodes are marked down as isolated for about
+In `HotKeys.MachinesThatSaturateWhileTheClientsStartRecover` at fee56149, a link filled at about 1.3 s, and the leader changed at 1.9 s. One node
+reported round trips of 400 to 730 ms from then on, but no link delay until 4.0 s, because its last eight replies still included one from before the
+queue. Peers reported it as isolated from 3.1 s, and it was marked down at 3.8 s. The leader now waits for two of the node's own round trips, up to
+1.4 s. That changes nothing below a round trip of 200 ms. Dropping old samples from the link delay was not tried: after a partition, a few
+retransmitted replies would look like a queue, which excuses isolation for 5 s.
+
+## A much slower machine can be marked down
+
+These runs precede that rule. With `--load 1.6 --slow-link-factor 0.4`, the start of the clients overloads one machine, and its nodes are marked down as isolated for about
 2 s. A link delay needs eight heartbeat replies, so the node with the longest queue reports it last, here after 3 s. Confirming an isolation only
 after the cluster's highest timeout extension reduced the nodes marked down in three seeds from 4, 4 and 2 to 0, 2 and 0. But failures rose from none
 to 3, 1 and 14, because substitutes no longer took the machine's writes. It was not kept.

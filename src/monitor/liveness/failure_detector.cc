@@ -14,6 +14,8 @@ constexpr int kOverloadTimeoutFactor = 4;
 constexpr int kSilenceTimeoutFactor = 2;
 // A slow node is in no replica set, so its silence delays no write.
 constexpr int kSlowNodeTimeoutFactor = 3;
+// An isolation must last for this many round trips of the node's heartbeats.
+constexpr int kIsolationRoundTripCount = 2;
 // Hosts pause independently, so the simultaneous silence of this many has a common cause.
 constexpr size_t kMinSilentHostCount = 3;
 // The share of the nodes, beyond one rack, whose symptoms indicate overload. It is lower for
@@ -213,9 +215,17 @@ void FailureDetector::evaluate_links(const ClusterMap& map) {
       observation.isolated_since = now_;
     }
     observation.is_isolation_confirmed =
-        now_ - observation.isolated_since.value_or(now_) >
-        options_.corroborated_report_delay + observation.get_timeout_extension();
+        now_ - observation.isolated_since.value_or(now_) > compute_isolation_delay(observation);
   }
+}
+
+Duration FailureDetector::compute_isolation_delay(const Observation& observation) const {
+  // A node measures its link delay from replies, so a new queue shows in its round-trip time first.
+  // That time grows without bound while no reply arrives, so it needs a limit.
+  const Duration round_trip_time =
+      observation.heartbeat ? observation.heartbeat->report.latencies.round_trip_time : 0s;
+  return std::max(options_.corroborated_report_delay + observation.get_timeout_extension(),
+                  kIsolationRoundTripCount * std::min(round_trip_time, options_.heartbeat_timeout));
 }
 
 bool FailureDetector::detect_silence(const ClusterMap& map) {

@@ -104,6 +104,8 @@ class FailureDetector {
   // Returns whether the node's own measurements show a disk that is far slower than the others.
   bool has_slow_disk(const Observation& observation) const;
   void evaluate_links(const ClusterMap& map);
+  // Returns how long the node must be isolated before it is suspected.
+  Duration compute_isolation_delay(const Observation& observation) const;
 
   // Returns whether heartbeats are late throughout the cluster.
   bool detect_silence(const ClusterMap& map);

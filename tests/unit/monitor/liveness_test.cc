@@ -241,6 +241,20 @@ TEST_F(LivenessTest, ShortLinkQueueOnlyDelaysTheMarkDownOfAnIsolatedNode) {
   EXPECT_THAT(collect_down_nodes(600ms), ElementsAre(0));
 }
 
+TEST_F(LivenessTest, IsolatedNodeWithLongRoundTripsHasTimeToReportItsLinkDelay) {
+  get_node(kNode).report.latencies.round_trip_time = 700ms;
+  nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
+  EXPECT_THAT(collect_down_nodes(1200ms), IsEmpty());
+  get_node(kNode).report.latencies.link_delay = 400ms;
+  EXPECT_THAT(collect_down_nodes(3s), IsEmpty());
+}
+
+TEST_F(LivenessTest, RoundTripTimeDelaysTheMarkDownOfAnIsolatedNodeByAtMostOneSecond) {
+  get_node(kNode).report.latencies.round_trip_time = 1min;
+  nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
+  EXPECT_THAT(collect_down_nodes(1900ms), ElementsAre(0));
+}
+
 TEST_F(LivenessTest, ExitIsDetectedOnACongestedLinkThatDelaysTheProbe) {
   get_node(kNode).report.latencies.link_delay = 1s;
   simulation_.run_for(200ms);
