@@ -1,5 +1,6 @@
 #include "store/index/sequence_table.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace reckon {
