@@ -12,6 +12,8 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [balancer](balancer.md) | One correction weight per node, with a dead band | The fullest node falls from 1.25 to 1.01 times its share |
 | [assignment-tracking](assignment-tracking.md) | A node places a pg again only if it is a member, or a known member has failed | 0.12 ms per epoch of a flap instead of 14 ms, at 600 nodes |
 | [map-deltas](map-deltas.md) | Merge deltas from the epoch of each node's last change | Any epoch gets a delta; a rack's has 64 bytes |
+| [zones](zones.md) | One selector for replicas and shard slots, across zones | Rack placement is unchanged; the loss of a zone stalled 240 nodes for 2.5 s |
+| [pg-split](pg-split.md) | A store refuses a pg whose parent or child it has | Model-checked, not built; freezing the parents was neither sufficient nor necessary |
 
 ## Replication, peering and recovery
 
@@ -28,6 +30,9 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [irreversible-actions](irreversible-actions.md) | Other members confirm each collection, purge and copy | One wrong index cannot delete data on every replica; undecidable keys become disputed |
 | [chain-replication](chain-replication.md) | Keep fan-out | A chain was built; it added latency and saved no CPU |
 | [cluster-time](cluster-time.md) | Requests expire by a logical clock | At-most-once execution reads no wall clock |
+| [handover](handover.md) | A planned change skips the slow member, and busy pgs peer at once | A write that meets it waits 20 to 30 ms |
+| [versions-and-positions](versions-and-positions.md) | Versions have their own type, and write ordering its own stage | A record can be rewritten without changing its version |
+| [shard-protocol](shard-protocol.md) | Shards for each record, with a slot table for each pg | Model-checked, with eight corrections; not built |
 
 ## Reads
 
@@ -38,6 +43,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [hot-keys](hot-keys.md) | Clients wait by the reported link delay, and prefer the shorter queue | Simulated failures near capacity fall from thousands to between 9 and 36 |
 | [object-cache](object-cache.md) | Each node caches small objects by key | About 700,000 cached gets/s instead of 386,000 to 445,000, for up to 128 MiB a node |
 | [listing](listing.md) | The client assigns pgs to members, and nodes cache ranges of deleted keys | 2.4 to 4 ms a page with 10,000 or a million objects |
+| [coded-reads](coded-reads.md) | Shards for each record, not packed stripes | A coded get costs 3.5 times the CPU of a replicated one |
 
 ## Monitors
 
@@ -67,6 +73,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [node-registration](node-registration.md) | Compare-and-swap on the boot id | A delayed registration neither supersedes a process nor undoes `node lost` |
 | [node-lifecycle](node-lifecycle.md) | Listen after the first heartbeat, and exit once no pg record names the process | Rolling restarts failed no request, with stalls of 29 to 145 ms |
 | [server-identity](server-identity.md) | The handshake names the expected server, and a host has one rack | R acknowledgements come from R servers |
+| [slow-nodes](slow-nodes.md) | A slow node leaves the replica sets and stays a holder | Write p99 with a slow tenth falls from 5 times the healthy one to 1.05; no gain near saturation |
 
 ## Overload and fairness
 
@@ -81,6 +88,8 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [connection-storms](connection-storms.md) | Fewer monitor requests at start, and more loop time for handshakes | 99% of 19,000 clients reconnect in 8 to 12 s, at 4,000 requests/s |
 | [node-scheduler](node-scheduler.md) | Fair queuing by access key | Beside a saturating key, read p99 at real sizes falls from 104 to 47 ms over TCP |
 | [head-of-line-blocking](head-of-line-blocking.md) | Large gets move to the bulk connection, and large puts pass a window | A small put's p99 falls from 394 to 90 ms; 25 ms was not reached |
+| [attempt-policy](attempt-policy.md) | A pure function decides a client's next attempt | Hot objects are read from all members; 2 of 4,000 seeds still miss P9 |
+| [client-start](client-start.md) | A busy monitor redirects starting clients to nodes | Monitors make about 60% fewer handshakes |
 
 ## Transport
 
@@ -103,6 +112,9 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [relocation-segments](relocation-segments.md) | Compaction copies to separate segments | 1.10 to 1.38 device bytes per byte put instead of 1.30 to 2.70, with short-lived objects |
 | [disk-io](disk-io.md) | io_uring, with direct writes for large objects and bulk loads | Nearly twice the uncached reads of disk threads, and the 1 MiB appends of buffered writes |
 | [full-disk](full-disk.md) | A reserve file, and start-up and peering that need no free block | A node on a full disk starts and serves reads |
+| [location-table](location-table.md) | A table from key hash to record, saved as index rows | At 26 million objects, an uncached get takes 16 us instead of 111, and one read |
+| [sequential-scrub](sequential-scrub.md) | Read segments in order | About 18 times as fast for small objects, in one run |
+| [shard-rows](shard-rows.md) | One index row for each shard | The store can hold shards; nothing writes them yet |
 
 ## Corruption and disk faults
 
@@ -124,6 +136,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [upload-listing](upload-listing.md) | Nodes keep the names of open uploads sorted in memory | 3 ms a page instead of 121, with 20,000 uploads |
 | [pool-deletion](pool-deletion.md) | The monitors freeze, check and fence a pool before releasing its name | No racing put is lost, and 1,000 deleted buckets leave no pg |
 | [expiry](expiry.md) | Members confirm an object's age by wall clock and cluster time; lifecycle rules are in the map | An early deletion needs three faults; a lifetime of 60 s ended within 81 s, also with a node down |
+| [reader-leases](reader-leases.md) | A reader keeps the chunks of a replaced object | A download finishes the version that it began |
 
 ## Throughput and memory
 
@@ -136,6 +149,10 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [large-object-cache](large-object-cache.md) | Cache log records, and read the first miss directly | About 28% more cached gets and 19% more uncached ones |
 | [huge-page-buffers](huge-page-buffers.md) | Huge pages for direct I/O | About 70% more 1 MiB puts in bursts; appends reach 90% of fio's rate |
 | [process-footprint](process-footprint.md) | Group initializers, link statically, and release freed memory in the background | An idle node among 1,000 takes 19.4 MiB instead of 30 |
+| [io-threads](io-threads.md) | I/O threads, and no copy into the log | Loop time is halved, and CPU time barely changes |
+| [early-performance](early-performance.md) | Figures of releases 0.1 to 0.3 on one machine | Replaced by the manual |
+| [early-scale](early-scale.md) | The same, with up to 1,000 nodes | Replaced by the manual |
+| [early-many-machines](early-many-machines.md) | The same, on separate machines | Replaced by the manual |
 
 ## Clients, keys and monitoring
 
@@ -157,6 +174,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [s3-checksums](s3-checksums.md) | `reckon put` computes an MD5, and so does a HEAD below 8 MiB | `rclone sync --checksum` detects overwrites of those objects |
 | [abandoned-requests](abandoned-requests.md) | Commit on the version read before the connection was checked | An abandoned write cannot replace a later one |
 | [private-objects](private-objects.md) | Store a part's privacy in its manifest | A multipart copy of a private object stays private |
+| [slow-downloads](slow-downloads.md) | A download's memory follows its client's rate | 10,000 slow downloads fit in the default limit |
 
 ## Code and formats
 
@@ -165,6 +183,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [coroutines-and-compiler](coroutines-and-compiler.md) | Callbacks on the request path, and coroutines elsewhere, over injected I/O | The simulator runs the same protocol code; the build needs Clang |
 | [message-encoding](message-encoding.md) | A codec by reflection, not Protocol Buffers | Each type is defined once, at about the same speed |
 | [format-evolution](format-evolution.md) | Size-prefixed structs, a marker on stored values, and feature levels | Directories of 0.1 open without a rewrite, for two bytes a value |
+| [upgrade-window](upgrade-window.md) | Rolling upgrades start from a finalized 0.4 | The first leader raises a stopped older cluster to level 4 |
 
 ## Testing
 
@@ -179,3 +198,4 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [promise-audit](promise-audit.md) | Models that did not write the product check histories against its promises | No history showed a lost write; directed tests found defects, and some runs missed P9 |
 | [ci-duration](ci-duration.md) | Unity builds, and no clang-tidy run for unchanged inputs | About 100 translation units instead of 641 |
 | [cost-of-fixes](cost-of-fixes.md) | Keep the fixes of 0.4, and do not tune | Gets and puts are level with 0.3, and `video` is 6% slower |
+| [fault-check-0.5](fault-check-0.5.md) | A model that did not write the changes checks histories under faults | 14.8 million operations had no violation; reading found a stale answer and a leak |

@@ -103,3 +103,59 @@ By the workload's mix, each disk wrote about 60 MB/s; `dd bs=1M oflag=direct,dsy
 
 With a quarter of the clients from 0.2, a later run of 60 nodes at 240,000 operations a second had a goodput of 171,000 or more in
 each 5 s and 16% failures, and had not recovered 20 s after the load fell to 40,000.
+
+## Independent clients, release 0.3
+
+| Setup | Nodes | Storage, monitor and client machines | Cached objects |
+|---|---|---|---|
+| F | 600 in 15 racks | 150, 5, 100 | 3 million |
+| A | 60 in 15 racks | 15, 3, 32 | 200,000 |
+
+All machines are virtual, with 4 cores. The network is a user-space tunnel with a 2 to 3 ms round trip and an
+MTU of 60,000, and processor speeds differ by up to a factor of 2. Steal took a mean of 9 to 18% of the storage and
+client machines' cores (1 to 10% in the rows with *), and up to 60% on single machines. 20,000 clients start at once, without connections or maps, live
+for a mean of 60 s and run `video`. A rack is killed every 10 s, with damping off. No reply was wrong.
+
+Latencies are in ms from second 15, and failures count from second 0. Each row is one run, and misses are
+bold. The commit is 3260ca8, or 7996ac1 in the rows with *. [hot-keys.md](hot-keys.md#on-real-machines) has the runs of F before that.
+
+| Setup | Offered ops/s | Goodput from second 15 | Read p99 | Write p99 | Failed | Healthy nodes marked down |
+|---|---|---|---|---|---|---|
+| F | 400,000 for 60 s | All | 36 | 180 | 0 | 0 |
+| F | The same for 24 s, cut off for 5 s | SLO met 3 s after it | | | 0 | 0 |
+| F | 1,000,000 for 30 s | All | 79 | 303 | 0 | **2** |
+| F | 1,200,000 for 30 s | 1,190,000 or more in each 5 s | **207** | **541** | **0.3%** | **7** |
+| A | 40,000 for 25 s | All | 19 | 88 | 0 | 0 |
+| A | The same for 35 s with no flap and no replaced client, cut off for 5 s | Steady SLO met 2 s after it | | | 0 | 0 |
+| A | 120,000 for 28 s, cut off for 5 s | SLO met 3 s after it | | | 0 | 0 |
+| A | 240,000 for 30 s | All | 65 | 209 | 0 | 0 |
+| A | 500,000 for 25 s | 455,000 or more in each 5 s | **Timeouts** | **Timeouts** | **7%** | 0 |
+| A* | 40,000 for 25 s, `--datagrams off` | All | 44 | 100 | 0 | 0 |
+| A* | The same, UDP blocked | All | 45 | 96 | 0 | 0 |
+| A* | 120,000 for 25 s, `--datagrams off` | All | 99 | 311 | 0 | 0 |
+| A* | 240,000 for 25 s, `--datagrams off` | 185,000 | **Timeouts** | **Timeouts** | **16%** | **1** |
+
+- **F meets the flap SLO at 1,000,000,** which is 1,670 operations a second for each storage core. Its first 5 s, while
+  all clients start, have a read p99 of 0.9 to 1.4 s at any rate.
+- **At 1,200,000 it misses the SLO, but does not collapse.** It met the SLO in the first second after the load had fallen to 400,000.
+  The failures coincide with 17 s in which one client machine had 75 to 85% steal, and sent a third of its usual packets.
+- **The nodes of a slow machine are marked down** on their peers' reports. In each run they shared one machine, which at 1,200,000 had 55% steal.
+- **A recovers from an overload** 3 s after it falls to 40,000, or 6 s with `--datagrams off`.
+- **A cut-off costs sends:** 1.18 to 1.41 for each success over those runs, against 1.02 to 1.10 in the other runs without *.
+
+### Datagrams against TCP
+
+Six storage and six client machines with 2 cores each ran commit c6af7a2's client policy with no fault, alternating `--datagrams on` and `off`.
+Steal took a mean of 7 to 16% of the storage machines' cores. Clients live for a mean of 60 s, and no operation failed. Each cell has three
+windows of 10 s; CPU is that of a storage machine, in percent of one core.
+
+| Case | Datagrams | Read p99, ms | Write p99, ms | CPU |
+|---|---|---|---|---|
+| `video`, 24 nodes, 2,400 clients, 20,000 ops/s, page cache dropped every second | On | 23, 12, 15 | 51, 24, 32 | 123, 128, 128 |
+| | Off | 34, 27, 29 | 109, 58, 67 | 132, 138, 138 |
+| The same from the cache at 8,000 ops/s, MTU 1,500 and 1% loss; the worse 5 s | On | 31, 30, 29 | 242, 283, 244 | |
+| | Off | 77, 54, 60 | 307, 274, 295 | |
+| That at 40,000 ops/s | On | 1,008, 1,016, 215 | 1,163, 1,212, 1,081 | |
+| | Off | 2,392, 2,687, 1,655 | 3,277, 3,178, 2,589 | |
+| `video-real` from the cache, 6 nodes, 216 clients, 600 ops/s | On | 50, 68, 55 | 162, 283, 215 | 49, 49, 49 |
+| | Off | 60, 77, 58 | 238, 203, 225 | 47, 49, 44 |

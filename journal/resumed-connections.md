@@ -5,7 +5,7 @@
 20,000 independent clients and 60 nodes are 1.2 million pairs, so at first nearly every request opens a
 connection. With OpenSSL's X25519 handshake and 0.1's client policy, 40,000 operations a second never
 converged: on the 10,848 clients whose results arrived, 89% failed, and 39 epochs passed with no fault.
-[many-machines.md](../docs/many-machines.md#independent-clients) has the setup and today's results.
+[early-many-machines.md](early-many-machines.md#independent-clients-release-03) has the setup and today's results.
 
 ## Options
 

@@ -88,9 +88,56 @@ block layer.
 | Nodes do three times the probe's work. | 137 us an operation against 45. Event loops wait 1.16 s a second for a core, and run for 0.78 s. The hottest functions encode and decode the list of up to 128 slow nodes in each reply. | Remove that list. |
 | Small writes are amplified. | At 400,000, a machine is primary for 280 mutations a second, logs 8.9 MB and writes 16 MB to its disk. | No zero fill, and less padding |
 
-## Questions for release 0.5
+## After slow-node avoidance and the I/O threads
 
-Steal on real hosts depends on a machine's load, and its emulation on one machine does not. Two questions therefore need many machines:
+Steal on real hosts depends on a machine's load, and its emulation on one machine does not. Three questions therefore needed many machines.
+All runs are uncached, with a flapping rack, and no reply was wrong.
 
-1. At a tenth of the size: does a node that is marked slow look healthy once it is idle, so that the set of slow nodes oscillates?
-2. At full size, beside 0.4 and the probes: what do slow-node avoidance and the I/O threads gain, and where does the time go then?
+### Does the set of slow nodes oscillate?
+
+**It did.** At a tenth of the size, the first policy marked 38 of 60 nodes slow, 87 times in a preload and 135 s of load. An idle node looked healthy, and
+its load made the next one slow. At 150,000 operations a second, read and write p99 were 262 and 557 ms, against 102 and 311 for 0.4, in one run each with
+12 and 6% steal. At 200,000 they were 365 and 795 ms against 7,340 and 7,537, where one client machine set the tail of 0.4.
+The policy then got [a lower limit near saturation](slow-nodes.md).
+
+### What do the changes gain at full size?
+
+**Nothing for `video`.** [The manual](../docs/many-machines.md#results) has the latencies of commit 55e078fe and of 0.4, at 800,000 and 20,000 operations a second.
+The limits above are 2 and 2.25 times those rates. On these machines the 4 KiB probe had a p99 of 129 ms at 1,100,000 exchanges a second, the
+equivalent of 800,000 operations. The 667 kB probe had 587 ms at 20,000. Both already exceed the read SLO.
+
+| Run | Nodes | Other | Steal | Idle, disk busy | Idle | Read / put in the node, ms | Read p99 of the median / 90% / last client machine, ms | Read p99 of the first 5 s, ms |
+|---|---|---|---|---|---|---|---|---|
+| `video`, 55e078fe | 25% | 35% | 11% | 8% | 21% | 9 / 74 | 131 / 274 / 2,196 | 1,278 |
+| | 24% | 35% | 10% | 7% | 24% | 8 / 70 | 99 / 166 / 1,131 | 926 |
+| | 23% | 34% | 15% | 7% | 20% | 30 / 96 | 918 / 1,278 / 5,964 | 1,786 |
+| `video`, 0.4 | 25% | 36% | 9% | 8% | 22% | 5 / 56 | 69 / 124 / 1,163 | 1,933 |
+| | 25% | 35% | 11% | 8% | 20% | 14 / 69 | 291 / 373 / 2,228 | 2,163 |
+| | 26% | 37% | 8% | 7% | 22% | 4 / 51 | 53 / 72 / 2,720 | 2,195 |
+| `video-real`, 55e078fe | 10% | 23% | 7% | 4% | 56% | 1.3 / 31 | 188 / 283 / 2,458 | 381 |
+| `video-real`, 0.4 | 9% | 22% | 10% | 4% | 55% | 1.4 / 41 | 328 / 512 / 2,081 | 926 |
+
+- **The machines are too busy to give up a fifth of the nodes.** Event loops wait for a core twice as long as they run. The leader marked nodes slow 411 times in
+  the preload and three runs, 115 times in exchange for another node. About 110 were slow after the first preload, so the lower limit near saturation came late or not at all.
+- **The last client machines were last because of steal:** 1.3 to 1.8 cores, against 0.2 to 0.6 for the others. No change to the servers helps them.
+- **`video-real` still takes 1.86 sends and 1.04 handshakes** for an operation, and the nodes' CPU time has not fallen.
+- **Start-up** is still far from 500 ms for `video`, although a run has a third fewer requests to the monitors.
+
+### Is the flag the cause?
+
+Commit 55e078fe ran on 45 storage and 30 client machines, at the same rate per machine, with three values of `monitor.max_slow_node_percent`. The four variants
+alternated for 24 s each; time ran out before the last two runs. Steal was 13 to 20%. Each cell lists the runs in order, in ms.
+
+| Variant | Median client machine: read p50 | Its read p99 | Its write p99 | Read p99 of all clients | Epochs |
+|---|---|---|---|---|---|
+| 0.4 | 7.6, 6.8, 5.3 | 47, 38, 33 | 287, 211, 328 | 680, 69, 55 | 30, 29, 38 |
+| 0% | 9.3, 7.2, 6.3 | 55, 45, 47 | 238, 244, 373 | 109, 1,245, 70 | 27, 35, 33 |
+| 5% | 7.4, 6.0 | 48, 38 | 236, 207 | 836, 60 | 46, 41 |
+| 20%, the default | 10.1, 6.2 | 73, 34 | 340, 172 | 2,753, 62 | 119, 58 |
+
+The default had both the worst run, with many changes of the flag, and the best write p99, with few. With no flag, reads were 6 to 22% slower than those of 0.4 at the
+median, at slightly higher steal; that was not examined. A read p99 above 600 ms came from the last client machines, in every variant.
+
+The default stays at 20%, because 5% cannot remove the slow tenth for which [the flag was built](slow-nodes.md), and two runs decide nothing.
+The guess that a stall share can tell a slow machine from a busy one was wrong near saturation. The next attempt should use the machines' idle time, and
+not mark nodes during a burst such as a preload or a start-up.
