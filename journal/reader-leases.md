@@ -28,3 +28,8 @@ a week for 5 GiB. The bound is 2% of each primary's capacity, which is about 6% 
 - Leases are not divided among keys, so one reader can use up a primary's share.
 
 `ReaderLease.*` and `test_s3_downloads.py` test it.
+
+## A loop without a delay
+
+Retained chunks were queued again for one grace period. With `chunk_grace_period` at 0, the collector then checked the lease in an endless loop, and
+the node hung. One of 10,000 random seeds found it. The delay is now at least 100 ms (`ReaderLeaseWithoutGracePeriod.*`).

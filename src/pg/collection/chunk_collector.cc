@@ -15,6 +15,8 @@
 namespace reckon {
 namespace {
 
+// Chunks that a reader retains are queued again, which must take time even without a grace period.
+constexpr Duration kMinLeaseCheckInterval = 100ms;
 // More uploads than one node can write and delete in a grace period.
 constexpr size_t kMaxQueueLength = 131'072;
 // A put needs at least three consecutive commits, and a pg commits 8 chunks at a time. A deletion
@@ -297,7 +299,9 @@ Task<void> ChunkCollector::queue_deletion(ClosedUpload upload) {
 
 void ChunkCollector::add_to_queue(ClosedUpload upload) {
   if (upload.referenced_extents.empty()) queued_prefixes_.insert(upload.make_prefix());
-  upload.deletion_time = context_.scheduler.get_time() + context_.options.chunk_grace_period;
+  const Duration min_delay = upload.retained_bytes ? kMinLeaseCheckInterval : 0s;
+  upload.deletion_time =
+      context_.scheduler.get_time() + std::max(context_.options.chunk_grace_period, min_delay);
   deletion_queue_.push_back(std::move(upload));
   if (deletion_task_.get_task_count() == 0) deletion_task_.spawn(delete_queued_uploads());
 }

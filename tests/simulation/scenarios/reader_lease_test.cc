@@ -15,6 +15,7 @@ class ReaderLease : public Scenario {
   static constexpr size_t kChunkSize = 16 * kKiB;
   static constexpr size_t kChunkCount = 24;
 
+  using Scenario::Scenario;
   ReaderLease()
       : Scenario([](ClusterOptions& options) { options.client.chunk_size = kChunkSize; }) {}
 
@@ -57,6 +58,27 @@ TEST_F(ReaderLease, KeepsTheVersionUntilTheReaderIsClosed) {
   }
   cluster.run_for(kReaderLeaseDuration + 15s);
   EXPECT_EQ(count_chunks(a), 0);
+}
+
+class ReaderLeaseWithoutGracePeriod : public ReaderLease {
+ protected:
+  ReaderLeaseWithoutGracePeriod()
+      : ReaderLease([](ClusterOptions& options) {
+          options.client.chunk_size = kChunkSize;
+          options.node.pg.chunk_grace_period = 0s;
+        }) {}
+};
+
+// The collector must not check the lease in an endless loop.
+TEST_F(ReaderLeaseWithoutGracePeriod, KeepsTheVersion) {
+  History& history = cluster.get_history();
+  ASSERT_TRUE(cluster.wait_for(history.put_object(client, {"key"}, kChunkCount * kChunkSize)));
+  content = cluster.wait_for(history.get_object(client, {"key"})).value().data;
+  RequestRouter& router = client.get_core().get_router();
+  auto reader = cluster.wait_for(StreamReader::open(router, {"default", "key"}, {})).value();
+  cluster.run_for(kReaderLeaseDuration);
+  ASSERT_TRUE(cluster.wait_for(history.remove_object(client, {"key"})));
+  EXPECT_EQ(read_slowly(reader, 1s), "ok");
 }
 
 TEST_F(ReaderLease, SurvivesAFailoverAndARestartOfThePrimary) {
