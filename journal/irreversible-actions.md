@@ -90,3 +90,9 @@ locally. The claim checker found it (`WrongPurgedSource.*`, seed 6). The page is
 `FaultyIndexStore` wraps every simulated store. The scripted cases make scans and digests agree with the
 wrong row. The random campaign makes only lookups wrong, for keys that no client reads meanwhile, since a
 read trusts one index and an unchecked copy is legitimate while the other holders are down.
+
+## A source that reads an older version than it scanned
+
+One of 10,000 random seeds made a deleted key disputed, with two replicas. A source with a resurrected row scanned the key's tombstone, and read the deleted
+version. Receivers refuse such a page because it lacks the tombstone, which the source's digests list. This page passed, probably because the source
+purged the tombstone between its scan and that verification. The source now refuses the page itself (`WrongSource.SendsNoVersionOlderThanTheScannedRow`).

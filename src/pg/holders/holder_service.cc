@@ -129,6 +129,12 @@ Task<Result<CopyReply>> serve_holder_request(PgContext& context, CopyRequest req
       reply.corrupt_objects.push_back({read.indexed.key, read.indexed.info});
       continue;
     }
+    // The receiver cannot detect this if the scanned tombstone was purged before the verification.
+    if (object->info.exists() && object->info.sequence < read.indexed.info.sequence) {
+      co_return make_error(
+          ErrorCode::NotFound, "node {} reads sequence number {} for the row of {} in pg {}",
+          context.self.node_id, object->info.sequence, read.indexed.info.sequence, pg);
+    }
     reply_bytes += get_encoded_size(*object);
     reply.objects.push_back(std::move(*object));
   }

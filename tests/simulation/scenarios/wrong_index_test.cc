@@ -511,6 +511,21 @@ TEST_P(WrongSource, IsNotCopiedFromTheOnlyRunningHolder) {
   a.get_faulty_store()->clear_wrong_row(pg, make_object_key("key"));
 }
 
+// If the tombstone is purged during the request, the page passes the receiver's checks.
+TEST_F(WrongSource, SendsNoVersionOlderThanTheScannedRow) {
+  const StoredObject old_row = write_history(RowFault::Resurrected);
+  cluster.run_for(50ms);
+  a.get_faulty_store()->set_wrong_row(pg, old_row, IndexFaultScope::Lookups);
+  observe_calls<CopyRequest>(
+      cluster, [sequence = old_row.info.sequence](const ObservedCall<CopyRequest>& call) {
+        for (const StoredObject& object : call.reply.objects) {
+          EXPECT_NE(object.info.sequence, sequence);
+        }
+      });
+  move_pg_from_wrong_source();
+  expect_value({d, e, f}, get_expected_value(RowFault::Resurrected));
+}
+
 class WrongPurgedSource : public WrongSource {
  protected:
   WrongPurgedSource() : WrongSource(set_short_intervals) {}
