@@ -24,3 +24,12 @@ row of every entry in its log whose creation time is at or above its own floor. 
 one floor for all its pgs, and adopts the floor of any store that it takes rows from. A request that
 one primary refused as expired can in principle be executed by a successor whose floor is a second
 lower. The client has reported "outcome unknown" by then, and it is still executed at most once.
+
+## A monitor that runs through an outage
+
+After every other process has been down, the cluster time continues from its stored value. A monitor that kept running, and that no leader reaches, is then ahead by
+the length of the outage. In one of 1,500 seeds with deployment faults, a client took its time from such a monitor. Its put's first attempt got no answer, so the
+request id could not change, and the put ended as `outcome_unknown`, which misses P9.
+
+Clients now ignore the time of a monitor that knows no leader, and ask a node, through that monitor if necessary. That costs a round trip before an idle client's first write during
+an election. The test is `ServiceDelay.MonitorWithoutALeaderGivesNoClientItsClusterTime`. A follower that is ahead and has a leader was not examined.

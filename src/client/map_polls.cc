@@ -176,6 +176,9 @@ void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply
   if (reply->header) {
     // A monitor's time may lag, but replaces an old estimate, which is ahead after an outage.
     ClusterTime& monitor_time = reply->header->cluster_time;
+    // Without a leader, it may have run through an outage after which the others count on from
+    // their stored time.
+    if (reply->has_no_leader) monitor_time = {};
     if (is_known_time(monitor_time) && is_cluster_time_recent(time)) {
       monitor_time = std::max(monitor_time, get_cluster_time(time));
     }

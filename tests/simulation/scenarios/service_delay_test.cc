@@ -176,6 +176,43 @@ TEST_F(ServiceDelay, IdleClientTakesTheClusterTimeFromAMonitorAfterAnOutage) {
   EXPECT_EQ(send_times[MutateRequest::kType].size(), 1) << "the first request id was refused";
 }
 
+// One monitor runs through the outage, so its time is ahead of the time at which the others resume.
+// A put with that time could not change its request id once an attempt is unanswered.
+TEST_F(ServiceDelay, MonitorWithoutALeaderGivesNoClientItsClusterTime) {
+  start_cluster();
+  write_request_rows(1);
+  cluster->run_for(10s);
+  SimulatedNetwork& network = cluster->get_network();
+  const SimulatedMonitor& survivor = cluster->get_monitors().back();
+  std::vector<SimulatedServer*> others = cluster->get_servers();
+  std::erase(others, &survivor);
+  for (SimulatedServer* server : others) {
+    server->crash();
+    network.partition_machines({&survivor.get_machine()}, {&server->get_machine()});
+  }
+  cluster->run_for(2 * kRequestLifetime);
+  for (SimulatedServer* server : others) server->start();
+  cluster->run_for(20s);
+
+  SimulatedClient& new_client = cluster->add_client();
+  for (const SimulatedMonitor& monitor : cluster->get_monitors()) {
+    if (&monitor == &survivor) continue;
+    network.partition_machines({&new_client.get_machine()}, {&monitor.get_machine()});
+  }
+  std::set<ClusterTime> creation_times;
+  network.set_frame_filter([&](const SentFrame& sent) {
+    if (const auto request = decode_message<MutateRequest>(sent)) {
+      creation_times.insert(request->mutation.request_id.creation_time);
+    }
+    return FrameAction::Deliver;
+  });
+  start_put(new_client, "key", 1, 20s);
+  EXPECT_LE(finish_puts(), 10'000);
+  EXPECT_EQ(creation_times.size(), 1) << "the first request id was refused";
+  network.set_frame_filter(nullptr);
+  network.heal_partitions();
+}
+
 // The monitors have not committed a cluster time, and return long before the nodes.
 TEST_F(ServiceDelay, MonitorsWithoutClusterTimeGiveNoClientATimeThatTheNodesRefuse) {
   start_cluster();
