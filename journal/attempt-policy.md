@@ -63,3 +63,17 @@ runs on a machine with a load average of 50 to 90, so only the bytes are reliabl
 
 At 200%, hundreds of connections share each link, and the clients make ten handshakes for each read. No client can prevent that: a node must
 bound the replies that it sends at once, and other nodes must serve the chunks.
+
+## On an idle machine
+
+Commits 5010d98e and 405c2df alternated three times on 32 vCPUs. Each run had two clusters of 60 nodes behind limited links at once.
+
+| Measure | 405c2df | 5010d98e |
+|---|---|---|
+| Failures in 210,000 operations of 600 clients that are cut off for 5 s, 8 times | 0, 1, 1 | 0, 0, 0 |
+| Gets a second in the first 5 s of 1,200 cold clients that offer 7,500 | 5,799, 5,968, 5,944 | **4,729, 4,854, 4,764** |
+| The lowest 5 s from second 10 | 7,479, 7,465, 7,423 | 7,444, 7,492, 7,433 |
+| CPU seconds of both clusters and their clients | 384, 390, 396 | **516, 465, 471** |
+
+The slower start and the 21% more CPU time are unexplained. They include every change since 0.4; the nodes' sampling of their loops every 10 ms and the
+redirection of starting clients are candidates. The link carried the offered rate, so these runs did not test lasting congestion.

@@ -48,3 +48,8 @@ of each request type.
 - A separate `-fsyntax-only` pass costs 4.7 s for `peering.cc`, against 12 s with `-O2`, and repeats the parse of clang-tidy.
 - `-O1` for the sanitizers saves 4% to 6% of the compilation.
 - A smaller node budget or the shallow mode of the analyzer would check less.
+
+## With unity builds throughout
+
+At commit 5010d98e, `.ci/run` took 1,560 s in a fresh clone on 32 cores, with the caches of the compiler and of clang-tidy mostly warm. The release build with its unit tests
+and seeds took 432 s, AddressSanitizer 580 s, ThreadSanitizer 186 s, and the cluster tests 362 s. A cold run was not measured.
