@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <ranges>
 
 #include "protocol/latency_limit.h"
@@ -17,7 +18,8 @@ constexpr double kSpreadFactor = 6;
 // Load stalls the nodes that share cores too, and they all approach saturation together. So a slow
 // node must also have this multiple of the typical node's stalls.
 constexpr double kMinStallRatio = 4;
-// The typical node's stalled or busy share at which the pressure starts to rise, and reaches 1.
+// The shares at which the pressure starts to rise, and reaches 1: the upper quartile of the healthy
+// nodes' stalls, which rises earlier than their median, and the median of the busy shares.
 constexpr std::pair<double, double> kStalledPressureRange{4, 9};
 constexpr std::pair<double, double> kBusyPressureRange{60, 80};
 // At a pressure of 1, this share of `max_percent` remains for the worst nodes.
@@ -26,6 +28,8 @@ constexpr double kSaturatedLimitShare = 0.25;
 // than the one that would have admitted them.
 constexpr double kPressureHysteresis = 0.4;
 constexpr Duration kSurplusReturnInterval = 500ms;
+// The interval is shorter in proportion in a larger cluster.
+constexpr size_t kNodeCountPerSurplusReturn = 100;
 // These multiply the margin for a candidate, and for a node that is marked slow.
 constexpr double kConfirmationFactor = 0.75;
 constexpr double kRecoveryFactor = 0.5;
@@ -37,7 +41,10 @@ constexpr uint32_t kMinHotBusyPercent = 30;
 constexpr uint32_t kHotBusyFactor = 3;
 // At a limit, a node returns after this share of its period if a slower one can then leave.
 constexpr int kEarlyReturnDivisor = 8;
+// Near saturation, every node seems to recover when it loses its load. Above this pressure, a node
+// therefore replaces only one that had less than this share of its stalls.
 constexpr double kMaxReplacementPressure = 0.5;
+constexpr double kReplacedStallShare = 0.5;
 constexpr uint32_t kMaxReportedPercent = 50;
 // Bounds the work of one call.
 constexpr size_t kMaxSuspectCount = 64;
@@ -88,6 +95,8 @@ std::map<NodeId, std::string_view> SlowNodeDetector::advance_time(
     }
     slow_nodes[id] = reason;
     candidates[id] = make_event(id, evidence.at(id), reason);
+    states_.at(id).marked_stalled_percent =
+        evidence.at(id).cpu.value_or(CpuReport{}).stalled_percent;
   }
   candidates_ = std::move(candidates);
   return returning_nodes;
@@ -123,17 +132,31 @@ void SlowNodeDetector::update_statistics(Duration elapsed, const ClusterMap& map
   typical_busy_percent_ += weight * (median_.busy_percent - typical_busy_percent_);
   const double quartile = stalled_percents[(stalled_percents.size() - 1) / 4];
   spread_ = std::max(median_.stalled_percent - quartile, spread_ * (1 - weight));
+  const auto healthy_end = std::ranges::upper_bound(
+      stalled_percents, median_.stalled_percent + get_stall_margin(), std::less<double>());
+  upper_stalled_percent_ = stalled_percents[(healthy_end - stalled_percents.begin() - 1) * 3 / 4];
+  mean_upper_stalled_percent_ += weight * (upper_stalled_percent_ - mean_upper_stalled_percent_);
 }
 
 double SlowNodeDetector::get_margin() const {
   return kMarginShare * (100 - median_.stalled_percent);
 }
 
-double SlowNodeDetector::get_pressure() const {
+double SlowNodeDetector::get_stall_margin() const {
+  const double typical_percent =
+      std::max<double>(median_.stalled_percent, typical_stalled_percent_);
+  return std::max(get_margin(), (kMinStallRatio - 1) * typical_percent);
+}
+
+double SlowNodeDetector::get_peak_pressure() const {
+  return compute_pressure(std::max(upper_stalled_percent_, mean_upper_stalled_percent_));
+}
+
+double SlowNodeDetector::compute_pressure(double stalled_percent) const {
   const auto scale_percent = [](double percent, std::pair<double, double> range) {
     return (percent - range.first) / (range.second - range.first);
   };
-  return std::max({0.0, scale_percent(typical_stalled_percent_, kStalledPressureRange),
+  return std::max({0.0, scale_percent(stalled_percent, kStalledPressureRange),
                    scale_percent(typical_busy_percent_, kBusyPressureRange)});
 }
 
@@ -148,18 +171,18 @@ std::optional<NodeId> SlowNodeDetector::select_surplus_node(const SlowReasons& s
   for (const auto& [id, reason] : slow_nodes) {
     if (reason == SlowReason::CpuStalls) node_ids.push_back(id);
   }
-  if (duration_since_surplus_return_ < kSurplusReturnInterval ||
-      node_ids.size() <= get_max_count(get_pressure() - kPressureHysteresis)) {
+  const auto rate = static_cast<int64_t>(1 + states_.size() / kNodeCountPerSurplusReturn);
+  const double pressure = compute_pressure(mean_upper_stalled_percent_);
+  if (duration_since_surplus_return_ < kSurplusReturnInterval / rate ||
+      node_ids.size() <= get_max_count(pressure - kPressureHysteresis)) {
     return std::nullopt;
   }
   return std::ranges::min(node_ids, {},
-                          [this](NodeId id) { return states_.at(id).mean_stalled_percent; });
+                          [this](NodeId id) { return states_.at(id).estimate_loaded_stalls(); });
 }
 
 bool SlowNodeDetector::has_stalls(NodeId id, const CpuReport& cpu) const {
-  const double typical_percent =
-      std::max<double>(median_.stalled_percent, typical_stalled_percent_);
-  const double margin = std::max(get_margin(), (kMinStallRatio - 1) * typical_percent);
+  const double margin = get_stall_margin();
   const double factor = candidates_.contains(id) ? kConfirmationFactor : 1;
   const double excess = static_cast<double>(cpu.stalled_percent) - median_.stalled_percent;
   const double mean_excess = states_.at(id).mean_stalled_percent - median_.stalled_percent;
@@ -231,20 +254,23 @@ bool SlowNodeDetector::can_add_node(const ClusterMap& map, SlowReasons slow_node
   slow_nodes[id] = reason;
   const size_t max_count = is_reported
                                ? std::max<size_t>(1, states_.size() * kMaxReportedPercent / 100)
-                               : get_max_count(get_pressure());
+                               : get_max_count(get_peak_pressure());
   return slow_nodes.size() <= max_count && can_avoid_nodes(map, slow_nodes);
 }
 
 std::optional<NodeId> SlowNodeDetector::find_replaceable_node(
     const ClusterMap& map, const std::map<NodeId, Evidence>& evidence, SlowReasons slow_nodes,
     NodeId id, SlowReason reason) const {
-  // Near saturation, every node seems to recover when it loses its load.
-  if (reason == SlowReason::CpuStalls && get_pressure() > kMaxReplacementPressure)
-    return std::nullopt;
+  const double max_stalled_percent =
+      reason == SlowReason::CpuStalls && get_peak_pressure() > kMaxReplacementPressure
+          ? kReplacedStallShare * states_.at(id).mean_stalled_percent
+          : std::numeric_limits<double>::infinity();
   std::vector<NodeId> recovered_ids;
   for (const NodeId slow_id : std::views::keys(slow_nodes)) {
-    const Duration duration = states_.at(slow_id).recovered_duration;
-    if (duration > get_period(get_last_event(evidence.at(slow_id))) / kEarlyReturnDivisor) {
+    const NodeState& state = states_.at(slow_id);
+    const Duration period = get_period(get_last_event(evidence.at(slow_id)));
+    if (state.recovered_duration > period / kEarlyReturnDivisor &&
+        state.estimate_loaded_stalls() < max_stalled_percent) {
       recovered_ids.push_back(slow_id);
     }
   }

@@ -40,14 +40,25 @@ class SlowNodeDetector {
     Duration recovered_duration{};
     // A slower moving mean of CpuReport::stalled_percent.
     double mean_stalled_percent = 0;
+    // CpuReport::stalled_percent when this leader last selected the node as a candidate.
+    double marked_stalled_percent = 0;
+
+    // Returns the stalled share that a slow node would have with its load, in percent. A hypervisor
+    // steals little from an idle machine, so the current share alone is too low.
+    double estimate_loaded_stalls() const { return marked_stalled_percent + mean_stalled_percent; }
   };
 
   void update_statistics(Duration elapsed, const ClusterMap& map,
                          const std::map<NodeId, Evidence>& evidence);
   // Returns by how many points a node's stalled share must exceed the median to be slow.
   double get_margin() const;
-  // Returns 0 while the typical node has spare CPU time, and at least 1 when it has none.
-  double get_pressure() const;
+  // As get_margin(), but it also grows with the stalls that load causes on every node.
+  double get_stall_margin() const;
+  // Returns 0 while the healthy nodes have spare CPU time, and at least 1 when they have none.
+  // `stalled_percent` is the upper quartile of their stalls.
+  double compute_pressure(double stalled_percent) const;
+  // Follows a rising load at once, and a falling one with a delay.
+  double get_peak_pressure() const;
   // Returns how many nodes may be slow for a reason that is not severe, at `pressure`.
   size_t get_max_count(double pressure) const;
   // Returns the one of `slow_nodes` that should return because the others lack the capacity.
@@ -73,6 +84,9 @@ class SlowNodeDetector {
   // Moving means of `median_`.
   double typical_stalled_percent_ = 0;
   double typical_busy_percent_ = 0;
+  // The upper quartile of the nodes within get_stall_margin(), and its moving mean.
+  double upper_stalled_percent_ = 0;
+  double mean_upper_stalled_percent_ = 0;
   Duration duration_since_surplus_return_{};
   // A decaying maximum of the median of CpuReport::stalled_percent less its lower quartile. Slow
   // nodes do not affect it, so it measures the noise of the reports.

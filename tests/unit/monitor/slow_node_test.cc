@@ -78,6 +78,36 @@ TEST_F(SlowNodeTest, SaturationReturnsTheSurplusAndReplacesNoNode) {
   EXPECT_THAT(collect_slow_nodes(20s), ElementsAre(1));
 }
 
+TEST_F(SlowNodeTest, BurstThatStallsTheUpperQuartileLowersTheLimitAtOnce) {
+  for (uint32_t id = 2; id < 6; ++id) set_stalled_percent(id, 12);
+  simulation_.run_for(200ms);
+  for (const uint32_t id : {0, 1}) set_stalled_percent(id, 45);
+  EXPECT_EQ(collect_slow_nodes(10s).size(), 1);
+}
+
+TEST_F(SlowNodeTest, SurplusNodeIsTheOneThatHadFewerStallsUnderLoad) {
+  set_stalled_percent(0, 70);
+  wait_until([&] { return is_slow(kNode); });
+  mark_slow(1);
+  set_stalled_percent(0, 1);
+  set_stalled_percent(1, 3);
+  simulation_.run_for(10s);
+  for (uint32_t id = 2; id < 12; ++id) set_stalled_percent(id, 12);
+  EXPECT_LT(wait_until([&] { return !is_slow(NodeId{1}); }), 5s);
+  EXPECT_THAT(collect_slow_nodes(5s), ElementsAre(0));
+}
+
+TEST_F(SlowNodeTest, NodeWithTwiceTheStallsReplacesAnotherNearSaturation) {
+  set_stalled_percent(0, 25);
+  wait_until([&] { return is_slow(kNode); });
+  set_stalled_percent(0, 1);
+  for (uint32_t id = 1; id < 12; ++id) set_stalled_percent(id, 10);
+  simulation_.run_for(5s);
+  set_stalled_percent(1, 70);
+  EXPECT_LT(wait_until([&] { return is_slow(NodeId{1}); }), 5s);
+  EXPECT_THAT(collect_slow_nodes(5s), ElementsAre(1));
+}
+
 TEST_F(SlowNodeTest, FewerNodesAreMarkedWhileTheOthersAreBusy) {
   for (FakeNode* const node : nodes_) node->report.cpu->busy_percent = 85;
   simulation_.run_for(10s);
