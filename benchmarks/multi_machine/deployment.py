@@ -20,6 +20,7 @@ class Deployment:
     node_port: int
     driver_port: int
     racks: int
+    zones: int
     pgs: int
     workload: str
     objects: int
@@ -53,6 +54,17 @@ class Deployment:
 
     def get_rack_index(self, node_id: int) -> int:
         return node_id // self.nodes_per_host % self.racks
+
+    def get_node_host(self, node_id: int) -> str:
+        return self.storage_hosts[node_id // self.nodes_per_host]
+
+    def get_zone_index(self, host: str) -> int | None:
+        """Client hosts have no zone, so that they outlive each one."""
+        if not self.zones or host in self.client_hosts:
+            return None
+        if host in self.monitor_hosts:
+            return self.monitor_hosts.index(host) % self.zones
+        return self.storage_hosts.index(host) % self.racks % self.zones
 
     def list_local_node_ids(self) -> range:
         if self.host not in self.storage_hosts:

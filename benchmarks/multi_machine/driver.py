@@ -40,6 +40,7 @@ def add_start_options(parser: argparse.ArgumentParser) -> None:
     add("--node-port", type=int, default=7200, help="of the first node on each machine")
     add("--driver-port", type=int, default=7000, help="on the first client host")
     add("--racks", type=int, default=15, help="storage host N is in rack N modulo this")
+    add("--zones", type=int, default=0, help="rack N and monitor N are in zone N modulo this")
     add("--pgs", type=int, default=4096)
     add("--workload", default="video")
     add("--objects", type=int, default=1_000_000)
@@ -64,6 +65,11 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     add("--flap", choices=["kill", "pause"], help="the fault of rack 0; turns damping off")
     add("--flap-period", type=float, default=10, help="in seconds; a node is faulty for half")
     add("--flap-independently", action="store_true", help="each node has its own phase")
+    add("--zone-fault", choices=["kill", "cut-off"],
+        help="of the monitor leader's zone, until the run ends; a cut-off needs nft and root")
+    add("--zone-fault-at", type=int, default=10, metavar="SECOND")
+    add("--node-kill-at", type=int, metavar="SECOND",
+        help="with --zone-fault, kills one node of another zone until the run ends")
     add("--cut-off-at", type=int, metavar="SECOND", help="cuts off all clients; needs nft and root")
     add("--cut-off-duration", type=int, default=5, help="in seconds")
     add("--window-start", type=int, default=15, help="the first second that the SLO covers")
@@ -82,6 +88,11 @@ def validate_run_options(parser: argparse.ArgumentParser, options: argparse.Name
         parser.error(f"name {options.name!r} must be letters, digits, '_', '.' and '-'")
     if not 0 <= options.old_share <= 1:
         parser.error(f"--old-share is {options.old_share}, but must be from 0 to 1")
+    if options.zone_fault and (options.flap or options.cut_off_at is not None
+                               or not 0 <= options.zone_fault_at < options.duration):
+        parser.error("--zone-fault must start within the run, without --flap and --cut-off-at")
+    if options.node_kill_at is not None and not options.zone_fault:
+        parser.error("--node-kill-at needs --zone-fault")
     if options.cut_off_at is not None and not (
             0 <= options.cut_off_at < options.cut_off_at + options.cut_off_duration
             < options.duration):
@@ -164,6 +175,8 @@ def main() -> None:
     machine = Machine(Deployment.load(options.directory), options.directory, options.timeout)
     if options.step == "stop":
         return machine.kill_daemons()
+    if options.zone_fault and machine.deployment.zones < 2:
+        raise SystemExit("--zone-fault needs a cluster that was started with --zones")
     with join_group(machine.deployment, options.timeout) as group:
         Run(machine, group, options).run_load()
 

@@ -10,6 +10,7 @@ import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from benchmarks.multi_machine.deployment import Deployment
 
@@ -39,6 +40,8 @@ class Machine:
 
     def add_daemon(self, role: str, daemon_id: int, *arguments: str) -> None:
         name = f"{role}-{daemon_id}"
+        if (zone_index := self.deployment.get_zone_index(self.deployment.host)) is not None:
+            arguments += (f"--zone=zone{zone_index}",)
         self.daemon_arguments[name] = [
             role, "run", f"--config={self.deployment.config_directory}/{role}.toml",
             f"--id={daemon_id}", f"--dir={self.directory / name}", *arguments]
@@ -95,12 +98,13 @@ class Machine:
             raise SystemExit(f"reckon {arguments[0]} failed: {result.stderr}")
         return result.stdout
 
-    def wait_until_healthy(self) -> None:
+    def wait_until_healthy(self) -> Any:
+        """Returns the status."""
         deadline = time.monotonic() + self.timeout_s
         while True:
             status = json.loads(self.run_cli("status", "--json", check=False) or "{}")
             if status.get("health") == "ok" and status["nodes"]["up"] == self.deployment.node_count:
-                return
+                return status
             if time.monotonic() > deadline:
                 raise SystemExit(f"the cluster is not healthy after {self.timeout_s} s:\n"
                                  + self.run_cli("status", check=False))

@@ -13,7 +13,7 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 from benchmarks.multi_machine.coordination import HostGroup
-from benchmarks.multi_machine.faults import FLAPPING_RACK_INDEX, CutOff, flap_node
+from benchmarks.multi_machine.faults import FaultPlan
 from benchmarks.multi_machine.load import Load, list_old_client_hosts
 from benchmarks.multi_machine.machine import Machine
 from benchmarks.multi_machine.machine_sampler import Sample, sample_machine
@@ -37,11 +37,18 @@ class Run:
         self.old_hosts = list_old_client_hosts(self.deployment, options)
         self.problems: list[str] = []
 
-    def agree_on_start_time(self) -> float:
+    def prepare_cluster(self) -> int | None:
+        """Waits until the cluster is healthy, and returns the zone of the monitor leader."""
         self.group.gather_values()
+        leader_id = None
         if self.group.is_coordinator:
             self.machine.run_cli("damping", "off" if self.options.flap else "on")
-            self.machine.wait_until_healthy()
+            leader_id = self.machine.wait_until_healthy()["monitors"]["leader"]
+        return self.deployment.get_zone_index(
+            self.deployment.monitor_hosts[self.group.broadcast_value(leader_id)])
+
+    def agree_on_start_time(self) -> float:
+        self.group.gather_values()
         delay_s = OLD_PROGRAM_START_DELAY_S if self.old_hosts else START_DELAY_S
         # A multiple of 0.25 is exact as a double, so stages start at whole seconds from it.
         start_time: float = self.group.broadcast_value(round((time.time() + delay_s) * 4) / 4)
@@ -52,15 +59,10 @@ class Run:
         return start_time
 
     def inject_faults_and_sample(self, start_time: float, load: Load,
-                                 cut_off: CutOff | None) -> list[Sample]:
+                                 plan: FaultPlan) -> list[Sample]:
         options, machine, deployment = self.options, self.machine, self.deployment
-        with ThreadPoolExecutor(deployment.nodes_per_host + 3) as executor:
-            faults = [executor.submit(flap_node, machine, f"node-{node_id}", options, start_time)
-                      for node_id in deployment.list_local_node_ids()
-                      if options.flap and deployment.get_rack_index(node_id) == FLAPPING_RACK_INDEX]
-            if cut_off:
-                faults.append(
-                    executor.submit(cut_off.drop_packets, start_time + options.cut_off_at))
+        with ThreadPoolExecutor(len(plan.actions) + 2) as executor:
+            faults = [executor.submit(action, start_time) for action in plan.actions]
             if deployment.uncached:
                 faults.append(executor.submit(evict_page_cache, machine.directory,
                                               start_time + options.duration))
@@ -93,17 +95,14 @@ class Run:
         self.problems += [f"{name} was not running" for name in machine.list_exited_daemons()]
         machine.start_daemons()
         with ExitStack() as stack:
-            cut_off = None
-            if options.cut_off_at is not None:
-                cut_off = CutOff(self.deployment, options.cut_off_duration)
-                stack.callback(cut_off.remove_rules)
+            plan = stack.enter_context(FaultPlan(machine, options, self.prepare_cluster()))
             start_time = self.agree_on_start_time()
             log_sizes = {path: path.stat().st_size
                          for path in machine.directory.glob("monitor-*.log")}
             load = stack.enter_context(Load(machine, options, self.directory))
             if self.deployment.host in self.deployment.client_hosts:
                 load.start_processes(start_time)
-            samples = self.inject_faults_and_sample(start_time, load, cut_off)
+            samples = self.inject_faults_and_sample(start_time, load, plan)
             result = self.collect_load_result(load, start_time)
         # The servers are observed until the last operation has completed.
         self.group.gather_values()
@@ -114,7 +113,9 @@ class Run:
         down_events = re.findall(r"marking node (\d+) down: ([^\"\n]*)",
                                  log.decode(errors="replace"))
         return {"samples": samples, "result": result, "problems": self.problems,
-                "down_events": [(int(node_id), reason) for node_id, reason in down_events]}
+                "slow_event_count": len(re.findall(rb"marking node \d+ slow", log)),
+                "down_events": [(int(node_id), reason) for node_id, reason in down_events],
+                "faulty_node_ids": sorted(plan.node_ids)}
 
     def build_report(self, measurements: dict[str, Any], result_path: Path) -> Any:
         program = self.deployment.program
@@ -142,6 +143,8 @@ class Run:
         return report | {
             "problems": problems,
             "machines": {host: value["samples"] for host, value in measurements.items()},
+            "faulty_node_ids": measurements[self.deployment.host]["faulty_node_ids"],
+            "slow_event_count": sum(value["slow_event_count"] for value in measurements.values()),
             "down_events": [event for value in measurements.values()
                             for event in value["down_events"]]}
 

@@ -10,7 +10,6 @@ from statistics import fmean
 from typing import Any
 
 from benchmarks.multi_machine.deployment import Deployment
-from benchmarks.multi_machine.faults import FLAPPING_RACK_INDEX
 from benchmarks.multi_machine.machine_sampler import Sample
 from benchmarks.multi_machine.time_shares import format_time_shares
 
@@ -60,7 +59,7 @@ class Verdict:
         self.deployment = deployment
         self.options = options
         self.result_path = result_path
-        self.slo_name = "flapping" if options.flap else "steady"
+        self.slo_name = "flapping" if options.flap or options.zone_fault else "steady"
         self.slo_field = f"meets_{self.slo_name}_slo"
 
     def get_window(self, start_s: int, end_s: int = 0) -> Any:
@@ -94,15 +93,14 @@ class Verdict:
                 return f"SLO met again {second - event_s} s after the {event} at second {event_s}"
         return f"SLO NOT met again after the {event} at second {event_s}"
 
-    def format_down_events(self, events: list[tuple[int, str]]) -> str:
-        healthy_events = [(node_id, reason) for node_id, reason in events if not self.options.flap
-                          or self.deployment.get_rack_index(node_id) != FLAPPING_RACK_INDEX]
+    def format_down_events(self, events: list[tuple[int, str]], faulty_node_ids: list[int]) -> str:
+        healthy_events = [(node_id, reason) for node_id, reason in events
+                          if node_id not in faulty_node_ids]
         reasons = Counter(reason for _, reason in healthy_events)
-        hosts = Counter(self.deployment.storage_hosts[node_id // self.deployment.nodes_per_host]
-                        for node_id, _ in healthy_events)
+        hosts = Counter(self.deployment.get_node_host(node_id) for node_id, _ in healthy_events)
         details = "".join(f"; {name}: {count}" for counter in (reasons, hosts)
                           for name, count in counter.most_common(MAX_LISTED_COUNT))
-        return (f"marked down: {len(events) - len(healthy_events)} flapping, "
+        return (f"marked down: {len(events) - len(healthy_events)} faulty, "
                 f"{len(healthy_events)} healthy{details}")
 
     def format_report(self, report: Any) -> str:
@@ -121,8 +119,14 @@ class Verdict:
         if options.cut_off_at is not None:
             lines.append(self.format_recovery(report["series"], "end of the cut-off",
                                               options.cut_off_at + options.cut_off_duration))
+        if options.zone_fault:
+            stall_ms = self.get_window(options.zone_fault_at)["longest_stall_ms"]
+            lines.append(self.format_recovery(report["series"], f"zone {options.zone_fault}",
+                                              options.zone_fault_at)
+                         + f"; longest stall {stall_ms:.0f} ms")
         lines += [format_costs(label, part) for label, part in report["programs"].items()]
-        lines.append(self.format_down_events(report["down_events"]))
+        lines.append(self.format_down_events(report["down_events"], report["faulty_node_ids"]))
+        lines.append(f"marked slow: {report['slow_event_count']}")
         lines.append("mean/max    CPU % reckon %  steal %      packets/s    retrans/s  sync ms")
         role_hosts = {role: getattr(deployment, f"{role}_hosts")
                       for role in ("client", "storage", "monitor")}

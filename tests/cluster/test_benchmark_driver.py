@@ -14,18 +14,21 @@ from harness.network import Network, can_create_namespaces
 from harness.processes import RECKON, TIMEOUT_S, run_command, start_process
 
 HOSTS = {"client": ["c0", "c1"], "monitor": ["m0"], "storage": ["s0", "s1", "s2", "s3"]}
+ZONE_HOSTS = {"client": ["c0"], "monitor": ["m0", "m1", "m2"],
+              "storage": [f"s{index}" for index in range(6)]}
 OLD_PROGRAM = os.environ.get("RECKON_OLD_PROGRAM", RECKON)
 
 
 class Machines:
-    def __init__(self, network, directory):
+    def __init__(self, network, directory, role_hosts):
         self.network = network
         self.directory = directory
-        self.hosts = sum(HOSTS.values(), [])
+        self.role_hosts = role_hosts
+        self.hosts = sum(role_hosts.values(), [])
         for host in self.hosts:
             network.add_host(host)
         run_command(RECKON, "cluster", "init", "--dir", directory / "config",
-                    "--monitor", f"{network.ips['m0']}:7100")
+                    "--monitor", *(f"{network.ips[host]}:7100" for host in role_hosts["monitor"]))
 
     def run_step(self, step, *arguments, get_host_arguments=lambda host: []):
         """Returns the output of the first client host."""
@@ -43,7 +46,7 @@ class Machines:
 
     def start_cluster(self, *arguments):
         ips = self.network.ips
-        host_lists = [argument for role, hosts in HOSTS.items()
+        host_lists = [argument for role, hosts in self.role_hosts.items()
                       for argument in [f"--{role}-hosts", *map(ips.get, hosts)]]
         return self.run_step("start", *host_lists, "--config-directory", self.directory / "config",
                              "--program", RECKON, "--nodes-per-host=1", "--pgs=32", "--objects=300",
@@ -55,11 +58,11 @@ class Machines:
 
 
 @pytest.fixture
-def machines(tmp_path):
+def machines(tmp_path, request):
     if not can_create_namespaces() or not shutil.which("nft"):
         pytest.skip("needs nft, and permission to create user and network namespaces")
     with Network() as network:
-        machines = Machines(network, tmp_path)
+        machines = Machines(network, tmp_path, getattr(request, "param", HOSTS))
         try:
             yield machines
         finally:
@@ -104,3 +107,14 @@ def test_several_loads_run_on_one_preloaded_cluster(machines):
     assert report["error_count"] < report["series"][2]["operation_count"]
     assert report["programs"].keys() == {"clients", "old clients"}
     assert "after the end of the cut-off at second 4" in verdict
+
+
+@pytest.mark.parametrize("machines", [ZONE_HOSTS], indirect=True, ids=["zones"])
+def test_zone_faults_include_the_leader_and_one_more_node(machines):
+    machines.start_cluster("--zones=3", "--racks=6")
+    for fault in ("kill", "cut-off"):
+        verdict, report = machines.run_load(fault, "--load", "100:9", f"--zone-fault={fault}",
+                                            "--zone-fault-at=1", "--node-kill-at=6")
+        assert len(report["faulty_node_ids"]) == 3
+        assert set(report["faulty_node_ids"]) <= {node_id for node_id, _ in report["down_events"]}
+        assert f"after the zone {fault} at second 1" in verdict
