@@ -141,3 +141,8 @@ median, at slightly higher steal; that was not examined. A read p99 above 600 ms
 The default stays at 20%, because 5% cannot remove the slow tenth for which [the flag was built](slow-nodes.md), and two runs decide nothing.
 The guess that a stall share can tell a slow machine from a busy one was wrong near saturation. The next attempt should use the machines' idle time, and
 not mark nodes during a burst such as a preload or a start-up.
+
+### Does a limit that follows the upper quartile stop the marking in bursts?
+
+Open. It needs steal that depends on load, so it runs on 45 storage and 30 client machines, beside the previous policy and 0.4. The same
+runs should show why event loops wait for a core while one of four is idle.
