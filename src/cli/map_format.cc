@@ -46,7 +46,13 @@ Json make_usage_json(const NodeUsage& usage) {
           {"full", usage.is_full}};
 }
 
+std::string format_coding(const PoolCoding& coding) {
+  return fmt::format("{} after {} from {}", coding.profile, format_duration(coding.encode_after),
+                     format_size(coding.min_coded_size_bytes));
+}
+
 Json make_pool_json(const PoolInfo& pool) {
+  const std::optional<PoolCoding>& coding = pool.coding;
   return {{"id", pool.id.value},
           {"name", pool.name},
           {"pg_count", pool.pg_count},
@@ -54,7 +60,10 @@ Json make_pool_json(const PoolInfo& pool) {
           {"failure_domain", format_failure_domain(pool.failure_domain)},
           {"protected", pool.is_protected},
           {"quota_bytes", pool.quota_bytes > 0 ? Json(pool.quota_bytes) : Json()},
-          {"state", get_pool_state_name(pool)}};
+          {"state", get_pool_state_name(pool)},
+          {"erasure_code", coding ? Json(fmt::format("{}", coding->profile)) : Json()},
+          {"encode_after_s", coding ? Json(coding->encode_after / 1.0s) : Json()},
+          {"min_coded_size_bytes", coding ? Json(coding->min_coded_size_bytes) : Json()}};
 }
 
 Json make_pool_array(const ClusterMap& map) {
@@ -66,6 +75,9 @@ Json make_pool_array(const ClusterMap& map) {
 std::vector<TableRow> make_pool_table(std::span<const PoolInfo> pools) {
   std::vector<TableRow> rows{
       {"POOL", "ID", "PGS", "REPLICAS", "FAILURE DOMAIN", "PROTECTED", "QUOTA", "STATE"}};
+  const bool has_coded_pool =
+      std::ranges::any_of(pools, [](const PoolInfo& pool) { return pool.coding.has_value(); });
+  if (has_coded_pool) rows[0].emplace_back("ERASURE CODE");
   for (const PoolInfo& pool : pools) {
     rows.push_back({pool.name, fmt::to_string(pool.id.value), fmt::to_string(pool.pg_count),
                     fmt::to_string(pool.replica_count),
@@ -73,6 +85,7 @@ std::vector<TableRow> make_pool_table(std::span<const PoolInfo> pools) {
                     pool.is_protected ? "on" : "off",
                     pool.quota_bytes > 0 ? format_approximate_size(pool.quota_bytes) : "-",
                     get_pool_state_name(pool)});
+    if (has_coded_pool) rows.back().push_back(pool.coding ? format_coding(*pool.coding) : "-");
   }
   return rows;
 }

@@ -18,6 +18,8 @@ std::string format_liveness(NodeLiveness liveness);
 Json make_node_json(const ClusterMap& map, const NodeInfo& node);
 Json make_usage_json(const NodeUsage& usage);
 
+// Returns text such as "8+3 after 1d from 256KiB".
+std::string format_coding(const PoolCoding& coding);
 Json make_pool_json(const PoolInfo& pool);
 Json make_pool_array(const ClusterMap& map);
 // Returns a header and one row for each of `pools`.

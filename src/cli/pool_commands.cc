@@ -3,17 +3,27 @@
 #include "cli/map_format.h"
 #include "cli/pool_usage.h"
 #include "config/quantity.h"
+#include "erasure/profile.h"
 #include "map/pg_layout.h"
 #include "map/zone_rules.h"
 
 namespace reckon {
 namespace {
 
+struct CodingArguments {
+  std::optional<std::string> erasure_code;
+  std::optional<std::string> encode_after;
+  std::optional<std::string> min_coded_size;
+
+  bool is_empty() const { return !erasure_code && !encode_after && !min_coded_size; }
+};
+
 struct CreateArguments : AdminArguments {
   std::string name;
   std::optional<uint32_t> pg_count;
   uint32_t replica_count = 3;
   std::optional<std::string> failure_domain;
+  CodingArguments coding;
 };
 
 struct SetArguments : AdminArguments {
@@ -21,6 +31,7 @@ struct SetArguments : AdminArguments {
   std::optional<std::string> protection;
   std::optional<std::string> quota;
   std::optional<std::string> failure_domain;
+  CodingArguments coding;
 };
 
 struct DeleteArguments : AdminArguments {
@@ -39,6 +50,45 @@ Option add_failure_domain_option(Command command, std::optional<std::string>& na
       .set_choices({"zone", "rack", "host"});
 }
 
+void add_coding_options(Command command, CodingArguments& arguments) {
+  command
+      .add_option("--erasure-code", arguments.erasure_code,
+                  "Store old, large data as K data and M parity shards; this cannot be undone")
+      .set_value_name("K+M");
+  command
+      .add_option("--encode-after", arguments.encode_after,
+                  "Age at which data is erasure-coded (default: 1d)")
+      .set_value_name("DURATION");
+  command
+      .add_option("--min-coded-size", arguments.min_coded_size,
+                  "Smaller objects and chunks stay replicated (default: 256KiB)")
+      .set_value_name("SIZE");
+}
+
+template <typename T>
+Result<void> parse_setting(const std::optional<std::string>& text,
+                           Result<T> (*parse_text)(std::string_view), std::optional<T>& value) {
+  if (!text) return {};
+  return parse_text(*text).map([&](T parsed) { value = parsed; });
+}
+
+Result<std::optional<CodingChange>> build_coding_change(AdminConnection& admin,
+                                                        const CodingArguments& arguments) {
+  if (arguments.is_empty()) return std::nullopt;
+  CodingChange change;
+  RECKON_RETURN_IF_ERROR(
+      parse_setting(arguments.erasure_code, parse_erasure_profile, change.profile));
+  RECKON_RETURN_IF_ERROR(
+      parse_setting(arguments.encode_after, parse_duration, change.encode_after));
+  RECKON_RETURN_IF_ERROR(
+      parse_setting(arguments.min_coded_size, parse_size, change.min_coded_size_bytes));
+  // A leader of the preceding release would ignore the change.
+  const Result<MapPointer> map = admin.read_map();
+  RECKON_RETURN_IF_ERROR(map);
+  RECKON_RETURN_IF_ERROR(check_supports_coding((*map)->get_settings()));
+  return change;
+}
+
 Result<void> run_pool_create(AdminConnection& admin, const CreateArguments& arguments) {
   const FailureDomain domain = parse_failure_domain(arguments.failure_domain.value_or("rack"));
   if (domain == FailureDomain::Zone) {
@@ -47,19 +97,23 @@ Result<void> run_pool_create(AdminConnection& admin, const CreateArguments& argu
     RECKON_RETURN_IF_ERROR(map);
     RECKON_RETURN_IF_ERROR(check_accepts_zone_pool(MapEditor(*map)));
   }
-  const Result<PoolInfo> pool = admin.call_leader(
-      CreatePoolRequest{.name = arguments.name,
-                        .pg_count = arguments.pg_count.value_or(0),
-                        .replica_count = arguments.replica_count,
-                        .failure_domain = domain,
-                        .uses_default_failure_domain = !arguments.failure_domain});
+  const auto coding = build_coding_change(admin, arguments.coding);
+  RECKON_RETURN_IF_ERROR(coding);
+  const Result<PoolInfo> pool =
+      admin.call_leader(CreatePoolRequest{.name = arguments.name,
+                                          .pg_count = arguments.pg_count.value_or(0),
+                                          .replica_count = arguments.replica_count,
+                                          .failure_domain = domain,
+                                          .uses_default_failure_domain = !arguments.failure_domain,
+                                          .coding = *coding});
   RECKON_RETURN_IF_ERROR(pool);
   if (arguments.prints_json) {
     print_json(make_pool_json(*pool));
   } else {
-    fmt::print("pool \"{}\" has id {}, {} pgs and {} replicas, one per {}\n", pool->name, pool->id,
-               get_pg_count(*pool), pool->replica_count,
-               format_failure_domain(pool->failure_domain));
+    fmt::print("pool \"{}\" has id {}, {} pgs and {} replicas, one per {}{}\n", pool->name,
+               pool->id, get_pg_count(*pool), pool->replica_count,
+               format_failure_domain(pool->failure_domain),
+               pool->coding ? ", and erasure code " + format_coding(*pool->coding) : "");
   }
   return {};
 }
@@ -99,17 +153,17 @@ Result<PoolInfo> resolve_pool(AdminConnection& admin, const std::string& name) {
 }
 
 Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments) {
-  if (!arguments.protection && !arguments.quota && !arguments.failure_domain) {
+  if (!arguments.protection && !arguments.quota && !arguments.failure_domain &&
+      arguments.coding.is_empty()) {
     return make_error(ErrorCode::InvalidArgument,
                       "no setting to change; see `reckon pool set --help`");
   }
   UpdatePoolRequest request;
   if (arguments.protection) request.is_protected = arguments.protection == "on";
-  if (arguments.quota) {
-    const Result<uint64_t> quota_bytes = parse_size(*arguments.quota);
-    RECKON_RETURN_IF_ERROR(quota_bytes);
-    request.quota_bytes = *quota_bytes;
-  }
+  RECKON_RETURN_IF_ERROR(parse_setting(arguments.quota, parse_size, request.quota_bytes));
+  const auto coding = build_coding_change(admin, arguments.coding);
+  RECKON_RETURN_IF_ERROR(coding);
+  request.coding = *coding;
   const Result<PoolInfo> current = resolve_pool(admin, arguments.name);
   RECKON_RETURN_IF_ERROR(current);
   if (arguments.failure_domain &&
@@ -148,7 +202,8 @@ Result<void> run_pool_delete(AdminConnection& admin, const DeleteArguments& argu
 void add_set_command(Command pool) {
   const Command set = pool.add_subcommand(
       "set", "Change the settings of a pool",
-      "reckon pool set videos --protected on\nreckon pool set videos --quota 10TiB");
+      "reckon pool set videos --protected on\nreckon pool set videos --quota 10TiB\n"
+      "reckon pool set videos --erasure-code 8+3 --encode-after 1d");
   SetArguments& arguments = set_admin_action(set, run_pool_set);
   set.add_option("NAME", arguments.name, "Name of the pool").set_required();
   set.add_option("--protected", arguments.protection, "Refuse to delete the pool or its bucket")
@@ -158,6 +213,7 @@ void add_set_command(Command pool) {
       .set_value_name("SIZE");
   add_failure_domain_option(set, arguments.failure_domain,
                             "Fail unless the pool has this one; it cannot change");
+  add_coding_options(set, arguments.coding);
 }
 
 void add_create_command(Command pool) {
@@ -175,6 +231,7 @@ void add_create_command(Command pool) {
   add_failure_domain_option(
       create, arguments.failure_domain,
       "What no two copies share (default: zone with as many zones as replicas, otherwise rack)");
+  add_coding_options(create, arguments.coding);
 }
 
 }  // namespace

@@ -101,4 +101,12 @@ Result<void> validate_settings(const MapSettings& settings) {
   return validate_pools(settings.pools, settings.next_pool_id);
 }
 
+Result<void> check_supports_coding(const MapSettings& settings) {
+  if (settings.feature_level >= kRelease05FeatureLevel) return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "erasure coding needs feature level {}, but the cluster has {}; upgrade every "
+                    "daemon and run `reckon cluster finalize` first",
+                    kRelease05FeatureLevel, settings.feature_level);
+}
+
 }  // namespace reckon

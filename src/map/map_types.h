@@ -7,8 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "common/erasure_profile.h"
 #include "common/ids.h"
 #include "common/result.h"
+#include "common/units.h"
 #include "map/feature_level.h"
 
 namespace reckon {
@@ -82,6 +84,19 @@ struct PoolLifecycle {
   friend bool operator==(const PoolLifecycle&, const PoolLifecycle&) = default;
 };
 
+// Which records of a pool are erasure-coded, and how.
+struct PoolCoding {
+  static constexpr Duration kMaxEncodeAfter = 100 * 365 * 24h;
+
+  // Never changes.
+  ErasureProfile profile;
+  // A record is encoded once it has this age and size.
+  Duration encode_after = 24h;
+  uint64_t min_coded_size_bytes = 256 * kKiB;
+
+  friend bool operator==(const PoolCoding&, const PoolCoding&) = default;
+};
+
 struct PoolInfo {
   static constexpr size_t kVersion1FieldCount = 5;
   PoolId id;
@@ -104,6 +119,8 @@ struct PoolInfo {
   bool has_reached_quota = false;
   // Feature level 3.
   std::optional<PoolLifecycle> lifecycle;
+  // Feature level 5. Once present, it stays.
+  std::optional<PoolCoding> coding;
 
   // Returns the lowest client level that can place the pool's pgs, or 0 if any can.
   uint32_t get_client_level() const {
@@ -177,5 +194,8 @@ struct MapSettings {
 Result<void> validate_zone(std::string_view zone);
 Result<void> validate_node(const NodeInfo& node);
 Result<void> validate_settings(const MapSettings& settings);
+
+// Fails with InvalidArgument, naming the remedy, unless a pool may have PoolInfo::coding.
+Result<void> check_supports_coding(const MapSettings& settings);
 
 }  // namespace reckon

@@ -1,1 +1,1 @@
-reckon_add_module(monitor reckon_datagram reckon_paxos reckon_rpc absl::cleanup)
+reckon_add_module(monitor reckon_datagram reckon_erasure reckon_paxos reckon_rpc absl::cleanup)

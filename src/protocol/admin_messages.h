@@ -25,6 +25,14 @@ struct ReadMapRequest {
   std::optional<Epoch> epoch;
 };
 
+// Feature level 5. Changes the fields of PoolInfo::coding that are present. A pool without one
+// needs `profile`. Fails with InvalidArgument and the reason.
+struct CodingChange {
+  std::optional<ErasureProfile> profile;
+  std::optional<Duration> encode_after;
+  std::optional<uint64_t> min_coded_size_bytes;
+};
+
 // Succeeds without effect if the pool exists with the same settings and `bucket` is absent. Fails
 // with NoSpace if a node would have too many pgs, and with Unavailable while a deletion reserves
 // the name.
@@ -42,6 +50,8 @@ struct CreatePoolRequest {
   // The leader replaces FailureDomain::Rack by select_default_failure_domain(), as it does for a
   // bucket. An existing pool of either domain matches.
   bool uses_default_failure_domain = false;
+  // If absent, an existing pool of any coding matches.
+  std::optional<CodingChange> coding;
 };
 
 // Succeeds once no node can serve the pool and its name is free. Fails with ConditionFailed if the
@@ -65,6 +75,7 @@ struct UpdatePoolRequest {
   std::optional<bool> is_protected;
   std::optional<uint64_t> quota_bytes;
   ChangeOrigin origin;
+  std::optional<CodingChange> coding;
 };
 
 // Changes the settings that are present.

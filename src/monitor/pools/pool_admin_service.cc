@@ -4,6 +4,7 @@
 
 #include "map/zone_rules.h"
 #include "monitor/pools/pg_limit.h"
+#include "monitor/slots/coding_rules.h"
 #include "monitor/state/names.h"
 
 namespace reckon {
@@ -32,9 +33,24 @@ Result<void> check_pg_limit(const ClusterMap& map, std::vector<PoolInfo> pools,
                     new_pool.pg_count, new_pool.name, pgs_per_node, kMaxPgsPerNode);
 }
 
-// `map` supplies the nodes.
-Result<PoolInfo> create_pool(StateDraft& draft, const ClusterMap& map,
+Result<void> set_coding(const MonitorOptions& options, const StateDraft& draft, PoolInfo& pool,
+                        const std::optional<CodingChange>& change) {
+  if (!change) return {};
+  return apply_coding_change(options, *draft.get_map().build_map(), pool, *change)
+      .map([&](const PoolCoding& coding) { pool.coding = coding; });
+}
+
+std::string describe_coding(const std::optional<CodingChange>& change) {
+  if (!change) return "";
+  return describe_setting("erasure_code", change->profile) +
+         (change->encode_after ? fmt::format(" encode_after_ms={}", *change->encode_after / 1ms)
+                               : "") +
+         describe_setting("min_coded_size_bytes", change->min_coded_size_bytes);
+}
+
+Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
                              const CreatePoolRequest& request) {
+  const ClusterMap& map = *context.state.get_map();
   RECKON_RETURN_IF_ERROR(validate_name("pool", request.name));
   const std::vector<PoolInfo>& pools = draft.get_map().get_settings().pools;
   const bool selects_domain = request.failure_domain == FailureDomain::Rack &&
@@ -42,7 +58,12 @@ Result<PoolInfo> create_pool(StateDraft& draft, const ClusterMap& map,
   if (const auto pool = std::ranges::find(pools, request.name, &PoolInfo::name);
       pool != pools.end()) {
     RECKON_RETURN_IF_ERROR(check_active(draft, *pool));
-    if (!request.bucket && (request.pg_count == 0 || pool->pg_count == request.pg_count) &&
+    PoolInfo requested = *pool;
+    const bool has_same_coding = (pool->coding || !request.coding) &&
+                                 set_coding(context.options, draft, requested, request.coding) &&
+                                 requested == *pool;
+    if (!request.bucket && has_same_coding &&
+        (request.pg_count == 0 || pool->pg_count == request.pg_count) &&
         pool->replica_count == request.replica_count &&
         (pool->failure_domain == request.failure_domain ||
          (selects_domain && pool->failure_domain == FailureDomain::Zone))) {
@@ -54,12 +75,13 @@ Result<PoolInfo> create_pool(StateDraft& draft, const ClusterMap& map,
   }
   const uint32_t default_pg_count =
       std::bit_ceil(kMinPgsPerNode * std::max<size_t>(map.get_nodes().size(), 2));
-  const PoolInfo pool{.name = request.name,
-                      .pg_count = request.pg_count == 0 ? default_pg_count : request.pg_count,
-                      .replica_count = request.replica_count,
-                      .failure_domain = selects_domain ? select_default_failure_domain(
-                                                             draft.get_map(), request.replica_count)
-                                                       : request.failure_domain};
+  PoolInfo pool{.name = request.name,
+                .pg_count = request.pg_count == 0 ? default_pg_count : request.pg_count,
+                .replica_count = request.replica_count,
+                .failure_domain = selects_domain ? select_default_failure_domain(
+                                                       draft.get_map(), request.replica_count)
+                                                 : request.failure_domain};
+  RECKON_RETURN_IF_ERROR(set_coding(context.options, draft, pool, request.coding));
   MapEditor editor = draft.get_map();
   const Result<PoolId> id = editor.create_pool(pool);
   RECKON_RETURN_IF_ERROR(id);
@@ -71,7 +93,8 @@ Result<PoolInfo> create_pool(StateDraft& draft, const ClusterMap& map,
   return draft.get_map().get_pool(*id);
 }
 
-Result<PoolInfo> update_pool(StateDraft& draft, const UpdatePoolRequest& request) {
+Result<PoolInfo> update_pool(StateDraft& draft, const MonitorOptions& options,
+                             const UpdatePoolRequest& request) {
   MapEditor& map = draft.edit_map();
   Result<PoolInfo> pool = map.get_pool(request.pool);
   RECKON_RETURN_IF_ERROR(pool);
@@ -82,6 +105,7 @@ Result<PoolInfo> update_pool(StateDraft& draft, const UpdatePoolRequest& request
     if (*quota_bytes == 0 || *quota_bytes > pool->quota_bytes) pool->has_reached_quota = false;
     pool->quota_bytes = *quota_bytes;
   }
+  RECKON_RETURN_IF_ERROR(set_coding(options, draft, *pool, request.coding));
   RECKON_RETURN_IF_ERROR(map.update_pool(*pool));
   return pool;
 }
@@ -105,8 +129,9 @@ Task<Result<PoolInfo>> PoolAdminService::handle_request(CreatePoolRequest reques
   const bool is_public = request.bucket && request.bucket->is_public;
   const Result<PoolInfo> pool = co_await commit_pool_edit(
       changes_, request.origin,
-      fmt::format("create {}pool {:?}", is_public ? "public " : "", request.name),
-      [&](StateDraft& draft) { return create_pool(draft, *context_.state.get_map(), request); });
+      fmt::format("create {}pool {:?}{}", is_public ? "public " : "", request.name,
+                  describe_coding(request.coding)),
+      [&](StateDraft& draft) { return create_pool(draft, context_, request); });
   // A gateway refuses an anonymous request from its cached directory, with no wait for a newer one.
   if (pool && is_public) co_await sleep_for(context_.scheduler, context_.options.propagation_delay);
   co_return pool;
@@ -118,10 +143,11 @@ Task<Result<PoolInfo>> PoolAdminService::handle_request(UpdatePoolRequest reques
   }
   co_return co_await commit_pool_edit(
       changes_, request.origin,
-      fmt::format("set pool {}{}{}", describe_pool(*context_.state.get_map(), request.pool),
+      fmt::format("set pool {}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
                   describe_setting("protected", request.is_protected),
-                  describe_setting("quota_bytes", request.quota_bytes)),
-      [&](StateDraft& draft) { return update_pool(draft, request); });
+                  describe_setting("quota_bytes", request.quota_bytes),
+                  describe_coding(request.coding)),
+      [&](StateDraft& draft) { return update_pool(draft, context_.options, request); });
 }
 
 }  // namespace reckon
