@@ -72,6 +72,8 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<ReadPgRecordRequest>({Role::Node}, &Leadership::pg_records);
   add_route<ActivatePgRequest>({Role::Node}, &Leadership::pg_records);
   add_route<UpdateHolderRequest>({Role::Node}, &Leadership::pg_records);
+  add_route<ReadSlotTablesRequest>({Role::Node}, &Leadership::slots);
+  add_route<UpdateSlotTableRequest>({Role::Node}, &Leadership::slots);
   add_route<CheckCommitRequest>({Role::Node}, &Leadership::commits);
 
   add_route<GetStatusRequest>({Role::Admin}, &Leadership::status);

@@ -9,6 +9,7 @@
 #include "monitor/liveness/registration_service.h"
 #include "monitor/pg_records/pg_record_service.h"
 #include "monitor/pools/pool_admin_service.h"
+#include "monitor/slots/slot_service.h"
 
 namespace reckon {
 
@@ -24,6 +25,7 @@ struct Leadership {
         liveness(context, edits, leases),
         registration(context, edits, leases, liveness),
         pg_records(context, leases, confirmer, returns),
+        slots(context, confirmer, returns),
         changes(context, edits, confirmer),
         pool_admin(context, changes),
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
@@ -43,6 +45,7 @@ struct Leadership {
   LivenessService liveness;
   RegistrationService registration;
   PgRecordService pg_records;
+  SlotService slots;
   ChangeExecutor changes;
   PoolAdminService pool_admin;
   PoolDeleter pool_deleter;

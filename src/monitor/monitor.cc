@@ -86,6 +86,10 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     return state_.get_pg_records().find_record(pg);
   }
 
+  const SlotTable* find_slot_table(PgId pg) const override {
+    return state_.get_slot_tables().find_table(pg);
+  }
+
   MonitorStatistics get_statistics() const override {
     const paxos::Status status = replica_.get_status();
     MonitorStatistics statistics{.is_voting = status.role != paxos::ReplicaRole::Learner,

@@ -5,6 +5,7 @@
 #include "paxos/status.h"
 #include "protocol/cluster_status.h"
 #include "protocol/pg_record.h"
+#include "protocol/slot_table.h"
 #include "runtime/file_system.h"
 #include "runtime/scheduler.h"
 
@@ -56,6 +57,8 @@ class Monitor {
   virtual MapPointer get_map() const = 0;
   // Returns the committed record of `pg`, or null if it is not in the map.
   virtual const PgRecord* find_pg_record(PgId pg) const = 0;
+  // Returns the committed slot table of `pg`, which may be unconfirmed, or null if it has none.
+  virtual const SlotTable* find_slot_table(PgId pg) const = 0;
 };
 
 }  // namespace reckon

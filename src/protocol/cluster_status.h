@@ -25,7 +25,7 @@ enum class PgState : uint8_t {
   Healthy = 0,
   // All its data has R copies on nodes that are up, but some must still move to the members.
   Recovering = 1,
-  // Some of its data has fewer than R copies on nodes that are up.
+  // Some of its data has fewer than R copies, or fewer than k+m shards, on nodes that are up.
   Degraded = 2,
   // Its current replica set has not started to serve.
   Peering = 3,
@@ -86,6 +86,10 @@ struct PgSummary {
   // In the reply to a PreviewStopRequest: the other nodes of which some copy was not counted.
   // Absent from a leader of release 0.3, which asks no node.
   std::optional<std::set<NodeId>> unverified_nodes;
+  // The lowest Redundancy::spare_slot_count. Absent if no pg has a slot table.
+  std::optional<int> min_spare_slot_count;
+  // The pgs with too many slots on one host, rack or zone, as after a change of labels.
+  uint64_t misplaced_pg_count = 0;
 
   uint64_t get_count(PgState state) const;
   uint64_t get_total_count() const;
@@ -125,11 +129,13 @@ struct NodeStatus {
   // From the node's last heartbeat to this leader; 0 without one.
   Epoch applied_epoch;
   NodeReport report;
-  // The pgs whose record lists the node as a holder.
+  // The pgs whose record lists the node as a holder, plus `shard_set_count`.
   uint64_t held_pg_count = 0;
   // Those for which a former store of the node may have the last copy of some data.
   uint64_t former_store_pg_count = 0;
   std::optional<SlowEvent> last_slow_event;
+  // The slots that list the node as a holder.
+  uint64_t shard_set_count = 0;
 };
 
 }  // namespace reckon

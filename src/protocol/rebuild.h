@@ -3,6 +3,7 @@
 // A rebuild is what `reckon monitor recover` does: it replaces the monitors' state by one derived
 // from a surviving monitor and from every store. See journal/monitor-rebuild.md.
 
+#include "common/erasure_profile.h"
 #include "protocol/pg_record.h"
 #include "protocol/witness.h"
 
@@ -45,6 +46,8 @@ struct ReplicaSummary {
   ActivationEnds former_ends;
   // Contains the current versions that the store has found corrupt.
   RangeSet corrupt_versions;
+  // The current versions that are erasure-coded.
+  uint64_t locator_count = 0;
 
   bool is_valid() const { return pending.after <= pending.through; }
 
@@ -75,6 +78,11 @@ struct InventoryPage {
   bool is_last = false;
   // In the first page, the node's saved map, if it has one.
   MapUpdate saved_map;
+  // In the first page, the number of intact shards in each shard set of the store.
+  std::map<PgId, uint64_t> shard_counts;
+  // In the first page, the code in a shard's header, for each of those pools that has a readable
+  // one.
+  std::map<PoolId, ErasureProfile> profiles;
 };
 
 // A storage node sends this to every monitor address from its start until a monitor answers one of

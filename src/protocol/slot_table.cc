@@ -1,5 +1,7 @@
 #include "protocol/slot_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -8,14 +10,17 @@
 namespace reckon {
 namespace {
 
+bool share_domain(const NodeInfo& left, const NodeInfo& right, FailureDomain domain) {
+  if (domain == FailureDomain::Zone) return left.zone == right.zone;
+  return left.rack == right.rack && (domain == FailureDomain::Rack || left.host == right.host);
+}
+
 // Returns the slots with a current or former holder in the host, rack or zone of `node`.
 SlotSet list_slots_in_domain(const ClusterMap& map, const SlotTable& table, const NodeInfo& node,
                              FailureDomain domain) {
   const auto is_in_domain = [&](const SlotHolder& holder) {
     const NodeInfo* const other = map.find_node(holder.node_id);
-    if (other == nullptr) return false;
-    if (domain == FailureDomain::Zone) return other->zone == node.zone;
-    return other->rack == node.rack && (domain == FailureDomain::Rack || other->host == node.host);
+    return other != nullptr && share_domain(node, *other, domain);
   };
   SlotSet slots;
   for (size_t index = 0; index < table.slots.size(); ++index) {
@@ -94,6 +99,26 @@ std::optional<SlotTable> assign_slots(const ClusterMap& map, FailureDomain domai
   if (waiting_nodes.size() == waiting_count) return std::nullopt;
   ++table.version;
   return table;
+}
+
+bool is_within_domain_limits(const ClusterMap& map, FailureDomain domain, const SlotTable& table) {
+  absl::InlinedVector<std::pair<const NodeInfo*, size_t>, kMaxSlotCount> holders;
+  for (size_t index = 0; index < table.slots.size(); ++index) {
+    for (const auto& [node_id, store_id] : table.slots[index].holders) {
+      if (!is_store_lost(map, node_id, store_id))
+        holders.emplace_back(map.find_node(node_id), index);
+    }
+  }
+  for (const auto& [node, index] : holders) {
+    SlotSet domain_slots;
+    for (const auto& [other, other_index] : holders) {
+      if (!share_domain(*node, *other, domain)) continue;
+      if (other_index != index && share_domain(*node, *other, FailureDomain::Host)) return false;
+      domain_slots.set(other_index);
+    }
+    if (domain_slots.count() > table.profile.parity_count) return false;
+  }
+  return true;
 }
 
 Result<SlotTable> apply_slot_update(SlotTable table, const PgRecord& record,

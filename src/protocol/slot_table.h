@@ -56,6 +56,10 @@ SlotTable create_slot_table(const ClusterMap& map, ErasureProfile profile,
 std::optional<SlotTable> assign_slots(const ClusterMap& map, FailureDomain domain, SlotTable table,
                                       std::span<const NodeId> targets);
 
+// Returns whether the holders that are not lost keep the limits of assign_slots(). Only a change of
+// labels or a rebuild of the monitors breaks them.
+bool is_within_domain_limits(const ClusterMap& map, FailureDomain domain, const SlotTable& table);
+
 // A compare-and-swap by the primary. It repeats the update, and encodes nothing, until it reads a
 // table with a version above `base_version`.
 struct SlotUpdate {

@@ -4,6 +4,10 @@ namespace reckon {
 
 Task<Result<void>> ActivationConfirmer::confirm_activation(size_t member_count) {
   if (member_count >= confirmer_.count_sufficient_reporters()) co_return {};
+  co_return co_await confirm_commits();
+}
+
+Task<Result<void>> ActivationConfirmer::confirm_commits() {
   const Future<Result<void>> confirmation;
   waiters_.emplace_back(confirmation.get_callback());
   if (tasks_.get_task_count() == 0) tasks_.spawn(confirm_batches());

@@ -14,6 +14,8 @@ class ActivationConfirmer {
   // Succeeds once no cold start can lose a committed activation that its `member_count` members
   // witness. Otherwise fails as CommitConfirmer::confirm_commits() does.
   Task<Result<void>> confirm_activation(size_t member_count);
+  // The same for everything committed before the call, whoever witnesses it.
+  Task<Result<void>> confirm_commits();
 
  private:
   Task<void> confirm_batches();

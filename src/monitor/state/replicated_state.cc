@@ -23,6 +23,8 @@ struct Snapshot {
   // These follow `archive`.
   std::vector<ArchivedDelta> archived_deltas;
   PgUsageTable pg_usage;
+  // SlotTableSet::EncodedTables, or empty without a coded pool.
+  Bytes slot_tables;
 
   bool is_valid() const { return version == kSnapshotVersion; }
 };
@@ -47,6 +49,10 @@ Result<void> ReplicatedState::apply_command(const MonitorCommand& command) {
     cluster_record_.clocks = *clocks;
   } else if (const auto* samples = std::get_if<PgUsageTable>(&command)) {
     apply_usage_samples(*samples);
+  } else if (const auto* assignments = std::get_if<std::vector<SlotAssignment>>(&command)) {
+    for (const SlotAssignment& assignment : *assignments) slot_tables_.assign_table(assignment);
+  } else if (const auto* slot_update = std::get_if<UpdateSlotTableRequest>(&command)) {
+    slot_tables_.update_table(*slot_update, pg_records_);
   } else {
     for (const PurgeFloorChange& change : std::get<std::vector<PurgeFloorChange>>(command)) {
       pg_records_.raise_purge_floor(change);
@@ -90,6 +96,7 @@ Result<void> ReplicatedState::apply_change(const StateChange& change) {
       std::min(cluster_record_.min_witness_count, select_witnesses(*get_map()).nodes.size());
   if (delta.settings) {
     pg_records_.update_pools(*get_map());
+    slot_tables_.update_pools(*get_map());
     std::erase_if(cluster_record_.buckets.settings,
                   [&](const auto& entry) { return !get_map()->find_pool(entry.first); });
     std::erase_if(pg_usage_,
@@ -117,19 +124,23 @@ void ReplicatedState::skip_identifiers(uint64_t count) {
   key_changes_ = {};
   change_log_.next_number += count;
   pg_records_.skip_versions(count);
+  slot_tables_.skip_versions(count);
   pg_records_.restore_purge_floors(get_map()->get_feature_level());
 }
 
 Bytes ReplicatedState::save_snapshot() const {
   MapArchiveSnapshot archive = archive_.make_snapshot(get_map()->get_feature_level());
-  return encode_stored(Snapshot{.history = history_.make_snapshot(),
-                                .archive = std::move(archive.deltas),
-                                .node_records = node_records_,
-                                .cluster_record = cluster_record_,
-                                .pg_records = encode_stored(pg_records_.get_encoded_records()),
-                                .change_log = change_log_,
-                                .archived_deltas = std::move(archive.archived_deltas),
-                                .pg_usage = pg_usage_});
+  const SlotTableSet::EncodedTables& slot_tables = slot_tables_.get_encoded_tables();
+  return encode_stored(
+      Snapshot{.history = history_.make_snapshot(),
+               .archive = std::move(archive.deltas),
+               .node_records = node_records_,
+               .cluster_record = cluster_record_,
+               .pg_records = encode_stored(pg_records_.get_encoded_records()),
+               .change_log = change_log_,
+               .archived_deltas = std::move(archive.archived_deltas),
+               .pg_usage = pg_usage_,
+               .slot_tables = slot_tables.empty() ? Bytes() : encode_stored(slot_tables)});
 }
 
 Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
@@ -138,11 +149,17 @@ Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
   auto pg_records = decode_stored<PgRecordTable::EncodedRecords>(snapshot->pg_records)
                         .and_then(PgRecordTable::decode_records);
   RECKON_RETURN_IF_ERROR(pg_records);
+  auto slot_tables = snapshot->slot_tables.empty()
+                         ? SlotTableSet()
+                         : decode_stored<SlotTableSet::EncodedTables>(snapshot->slot_tables)
+                               .and_then(SlotTableSet::decode_tables);
+  RECKON_RETURN_IF_ERROR(slot_tables);
 
   ReplicatedState state(history_options_);
   RECKON_RETURN_IF_ERROR(state.history_.apply_update(snapshot->history));
   state.archive_ = MapArchive({std::move(snapshot->archive), std::move(snapshot->archived_deltas)});
   state.pg_records_ = std::move(*pg_records);
+  state.slot_tables_ = std::move(*slot_tables);
   state.node_records_ = std::move(snapshot->node_records);
   state.cluster_record_ = std::move(snapshot->cluster_record);
   state.change_log_ = std::move(snapshot->change_log);

@@ -5,6 +5,7 @@
 #include "monitor/state/key_change_index.h"
 #include "monitor/state/map_archive.h"
 #include "monitor/state/pg_record_table.h"
+#include "monitor/state/slot_table_set.h"
 #include "protocol/access_messages.h"
 #include "protocol/cluster_status.h"
 #include "protocol/mount_point.h"
@@ -98,8 +99,9 @@ struct StateChange {
 using PgUsageTable = std::map<PoolId, std::map<uint32_t, PgUsage>>;
 
 // One entry of the Paxos log. A new format is a new alternative at the end.
-using MonitorCommand = std::variant<StateChange, ActivatePgRequest, UpdateHolderRequest,
-                                    std::vector<PurgeFloorChange>, ClockValues, PgUsageTable>;
+using MonitorCommand =
+    std::variant<StateChange, ActivatePgRequest, UpdateHolderRequest, std::vector<PurgeFloorChange>,
+                 ClockValues, PgUsageTable, std::vector<SlotAssignment>, UpdateSlotTableRequest>;
 
 // The committed state of the monitors. Pure and deterministic.
 class ReplicatedState {
@@ -115,6 +117,7 @@ class ReplicatedState {
   // For a rebuild. `pg` is in the map.
   void set_change_log(ChangeLog log) { change_log_ = std::move(log); }
   void set_pg_record(PgId pg, PgRecord record) { pg_records_.set_record(pg, std::move(record)); }
+  void set_slot_table(PgId pg, SlotTable table) { slot_tables_.set_table(pg, std::move(table)); }
 
   Bytes save_snapshot() const;
   // Changes nothing if it fails.
@@ -125,6 +128,7 @@ class ReplicatedState {
   const MapHistory& get_history() const { return history_; }
   const MapArchive& get_archive() const { return archive_; }
   const PgRecordTable& get_pg_records() const { return pg_records_; }
+  const SlotTableSet& get_slot_tables() const { return slot_tables_; }
   const ClusterRecord& get_cluster_record() const { return cluster_record_; }
   const ChangeLog& get_change_log() const { return change_log_; }
   const KeyChangeIndex& get_key_changes() const { return key_changes_; }
@@ -141,6 +145,7 @@ class ReplicatedState {
   MapHistory history_;
   MapArchive archive_;
   PgRecordTable pg_records_;
+  SlotTableSet slot_tables_;
   std::map<NodeId, NodeRecord> node_records_;
   ClusterRecord cluster_record_;
   ChangeLog change_log_;

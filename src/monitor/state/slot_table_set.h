@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "monitor/state/pg_record_table.h"
+#include "protocol/slot_messages.h"
+
+namespace reckon {
+
+// A new or reassigned table. Has no effect unless its version follows that of the pg's table, or is
+// 1 for a pg without one.
+struct SlotAssignment {
+  PgId pg;
+  SlotTable table;
+};
+
+// The slot table of every pg that has one. Pure and deterministic.
+class SlotTableSet {
+ public:
+  // The tables of each coded pool, by pg index. A pg without a table has an empty string.
+  using EncodedTables = std::map<PoolId, std::vector<std::string>>;
+
+  // Restores the result of get_encoded_tables().
+  static Result<SlotTableSet> decode_tables(EncodedTables encoded_tables);
+
+  // Admits the pgs of the coded pools of `map`, and drops the tables of deleted pools.
+  void update_pools(const ClusterMap& map);
+
+  // Returns null if `pg` has no table.
+  const SlotTable* find_table(PgId pg) const;
+  const EncodedTables& get_encoded_tables() const { return encoded_tables_; }
+  // Increases with every change of a table in this object.
+  uint64_t get_change_count() const { return change_count_; }
+
+  void assign_table(const SlotAssignment& assignment);
+  // Has no effect if compute_update() fails.
+  void update_table(const UpdateSlotTableRequest& request, const PgRecordTable& records);
+  // Returns the table that update_table() would set. Fails with PoolNotFound if there is none, and
+  // as apply_slot_update() does.
+  Result<SlotTable> compute_update(const UpdateSlotTableRequest& request,
+                                   const PgRecordTable& records) const;
+
+  // Has no effect unless `pg` is in a coded pool.
+  void set_table(PgId pg, SlotTable table);
+
+  // Adds `count` to the version of every table.
+  void skip_versions(uint64_t count);
+
+ private:
+  // Version 0 means no table.
+  std::map<PoolId, std::vector<SlotTable>> tables_;
+  // See PgRecordTable::encoded_records_.
+  EncodedTables encoded_tables_;
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace reckon
