@@ -1,7 +1,7 @@
 #pragma once
 
+#include "common/admission_counter.h"
 #include "map/map_history.h"
-#include "node/admission_counter.h"
 #include "node/peer_health.h"
 #include "pg/host/pg_host.h"
 #include "protocol/mount_point.h"

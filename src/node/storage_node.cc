@@ -85,6 +85,15 @@ Task<Result<PgRecord>> StorageNode::update_holder(UpdateHolderRequest request) {
   return monitors_.call_leader(std::move(request));
 }
 
+Task<Result<ReadSlotTablesRequest::Reply>> StorageNode::read_slot_tables(
+    ReadSlotTablesRequest request) {
+  return monitors_.call_leader(std::move(request));
+}
+
+Task<Result<SlotTable>> StorageNode::update_slot_table(UpdateSlotTableRequest request) {
+  return monitors_.call_leader(std::move(request));
+}
+
 void StorageNode::record_peer_response(NodeId peer, Duration latency, bool has_answered) {
   peer_health_.record_response(peer, latency, has_answered, scheduler_.get_time());
 }

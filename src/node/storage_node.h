@@ -71,6 +71,9 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   Task<Result<PgRecord>> read_pg_record(ReadPgRecordRequest request) override;
   Task<Result<PgRecord>> activate_pg(ActivatePgRequest request) override;
   Task<Result<PgRecord>> update_holder(UpdateHolderRequest request) override;
+  Task<Result<ReadSlotTablesRequest::Reply>> read_slot_tables(
+      ReadSlotTablesRequest request) override;
+  Task<Result<SlotTable>> update_slot_table(UpdateSlotTableRequest request) override;
   void record_peer_response(NodeId peer, Duration latency, bool has_answered) override;
 
   HeartbeatRequest build_heartbeat() override;

@@ -1,1 +1,1 @@
-reckon_add_module(pg reckon_rpc)
+reckon_add_module(pg reckon_erasure reckon_rpc)

@@ -3,6 +3,7 @@
 // The stored form of an erasure-coded record: k+m shards, each in the shard set of one slot, and a
 // locator that replaces the record on the members of its pg. docs/formats.md defines the bytes.
 
+#include <optional>
 #include <vector>
 
 #include "common/erasure_profile.h"
@@ -81,6 +82,33 @@ struct Shard {
   bool is_valid() const { return data.size() <= kMaxInlineSize; }
 
   friend bool operator==(const Shard&, const Shard&) = default;
+};
+
+struct IndexedShard {
+  ShardId id;
+  // get_key_hash() of the record's key.
+  uint64_t key_hash = 0;
+  // It is a placeholder, or a read, compaction or scrub has found its record corrupt.
+  bool is_corrupt = false;
+
+  friend bool operator==(const IndexedShard&, const IndexedShard&) = default;
+};
+
+struct ShardScan {
+  // By ascending version.
+  std::vector<IndexedShard> shards;
+  // The scan covered every version below this one. Absent if it reached the end of the set.
+  std::optional<Sequence> next_version;
+};
+
+struct ShardSetContents {
+  // The sum of ShardId::get_digest(), corrupt shards included.
+  VersionDigest digest;
+  // Of the shards' data.
+  uint64_t size_bytes = 0;
+  uint64_t corrupt_count = 0;
+
+  friend bool operator==(const ShardSetContents&, const ShardSetContents&) = default;
 };
 
 // Returns the header of the shard in `slot`. `record` is the replicated record or its locator.

@@ -72,6 +72,7 @@ class LocalShardStore final : public ShardStore {
   }
 
   Task<ShardScan> scan_shards(PgId set, Sequence first_version, size_t max_count) override {
+    co_await wait_for_earlier_changes();
     const ShardIndex::RowScan rows = co_await shards_.scan_rows(set, first_version, max_count);
     ShardScan scan{.next_version = rows.next_version};
     for (const ShardRowEntry& entry : rows.entries) {
@@ -82,10 +83,30 @@ class LocalShardStore final : public ShardStore {
     co_return scan;
   }
 
-  Task<ShardSetContents> fetch_contents(PgId set) override {
-    const ShardSetContents contents = shards_.get_contents(set);
+  Task<ShardSetContents> fetch_contents(PgId set, std::set<ShardId> excluded_ids) override {
+    for (const ShardId id : excluded_ids) {
+      shards_.prefetch_row(set, id.version, lookups_.begin_lookup());
+    }
+    // A drop that has started must not follow a digest that counts its shards.
+    co_await wait_for_earlier_changes();
+    ShardSetContents contents = shards_.get_contents(set);
+    for (const ShardId id : excluded_ids) {
+      const std::optional<ShardRow> row = shards_.find_row(set, id.version);
+      if (!row || row->content_hash != id.content_hash) continue;
+      contents.digest += -id.get_digest();
+      contents.size_bytes -= row->location.data_size;
+      contents.corrupt_count -= row->is_corrupt ? 1 : 0;
+    }
     co_await sync_changes();
     co_return contents;
+  }
+
+  std::map<PgId, ShardSetContents> list_contents() const override {
+    std::map<PgId, ShardSetContents> contents;
+    for (const auto& [id, set] : shards_.get_state().sets) {
+      contents.emplace_hint(contents.end(), id, set.contents);
+    }
+    return contents;
   }
 
   std::vector<PgId> list_sets() const override {

@@ -1,43 +1,19 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "protocol/shard.h"
 #include "runtime/task.h"
 
 namespace reckon {
 
-struct IndexedShard {
-  ShardId id;
-  // get_key_hash() of the record's key.
-  uint64_t key_hash = 0;
-  // It is a placeholder, or a read, compaction or scrub has found its record corrupt.
-  bool is_corrupt = false;
-
-  friend bool operator==(const IndexedShard&, const IndexedShard&) = default;
-};
-
-struct ShardScan {
-  // By ascending version.
-  std::vector<IndexedShard> shards;
-  // The scan covered every version below this one. Absent if it reached the end of the set.
-  std::optional<Sequence> next_version;
-};
-
-struct ShardSetContents {
-  // The sum of ShardId::get_digest(), corrupt shards included.
-  VersionDigest digest;
-  // Of the shards' data.
-  uint64_t size_bytes = 0;
-  uint64_t corrupt_count = 0;
-
-  friend bool operator==(const ShardSetContents&, const ShardSetContents&) = default;
-};
-
 // The shard sets on one storage node. A set is a PgId for which is_shard_set() holds, and has at
 // most one shard of each version. It exists from its first shard until it is dropped.
 //
 // Changes take effect in the order in which their tasks start. Except for read_shard(), a task
-// completes only once the state that it reports is durable, even if it changed nothing. Changes
-// need feature level 5. Not thread-safe.
+// observes the earlier changes, and completes only once the state that it reports is durable, even
+// if it changed nothing. Changes need feature level 5. Not thread-safe.
 class ShardStore {
  public:
   virtual ~ShardStore() = default;
@@ -57,8 +33,13 @@ class ShardStore {
   virtual Task<Result<Shard>> read_shard(PgId set, ShardId id) = 0;
   // Scans for a bounded time, and may return fewer shards than requested, or none.
   virtual Task<ShardScan> scan_shards(PgId set, Sequence first_version, size_t max_count) = 0;
-  virtual Task<ShardSetContents> fetch_contents(PgId set) = 0;
-  // Sorted. It reflects changes that are not yet durable.
+  // Describes the set at one instant, without any shard of `excluded_ids`.
+  virtual Task<ShardSetContents> fetch_contents(PgId set, std::set<ShardId> excluded_ids) = 0;
+  Task<ShardSetContents> fetch_contents(PgId set) { return fetch_contents(set, {}); }
+
+  // These two reflect changes that are not yet durable.
+  virtual std::map<PgId, ShardSetContents> list_contents() const = 0;
+  // Sorted.
   virtual std::vector<PgId> list_sets() const = 0;
 };
 

@@ -454,7 +454,8 @@ Task<std::vector<IndexedObject>> ChunkCollector::list_next_rows(PoolId pool, Key
 
 Task<Result<StoredObject>> ChunkCollector::read_key(PgId pg, std::string key) {
   const Future<Result<StoredObject>> read;
-  host_.read_object(pg, key, {.length = 0}, make_deferred_callback(context_.scheduler, read));
+  host_.read_verified_object(pg, key, {.length = 0},
+                             make_deferred_callback(context_.scheduler, read));
   Result<StoredObject> object = co_await read;
   if (!has_error_code(object, ErrorCode::Corrupt)) co_return object;
   // That error may concern only this store's copy.

@@ -105,8 +105,8 @@ Task<Result<void>> DisputeService::check_chunks(PgId pg, const StoredObject& obj
   for (const Extent& extent : manifest->extents) {
     for (uint64_t index = 0; index * extent.chunk_size < extent.size_bytes; ++index) {
       const Future<Result<StoredObject>> read;
-      host_.read_object(pg, keys.make_chunk_key(extent.id, index), {.length = 0},
-                        make_deferred_callback(context_.scheduler, read));
+      host_.read_verified_object(pg, keys.make_chunk_key(extent.id, index), {.length = 0},
+                                 make_deferred_callback(context_.scheduler, read));
       const Result<StoredObject> chunk = co_await read;
       RECKON_CO_RETURN_IF_ERROR(chunk);
       if (chunk->info.exists()) continue;

@@ -2,6 +2,7 @@
 
 #include "protocol/expiry_time.h"
 #include "protocol/pg_record_messages.h"
+#include "protocol/slot_messages.h"
 #include "runtime/task.h"
 
 namespace reckon {
@@ -34,6 +35,9 @@ class NodeServices {
   // Each sends the request to the monitor leader, following redirections, for a bounded time.
   virtual Task<Result<PgRecord>> read_pg_record(ReadPgRecordRequest request) = 0;
   virtual Task<Result<PgRecord>> update_holder(UpdateHolderRequest request) = 0;
+  virtual Task<Result<ReadSlotTablesRequest::Reply>> read_slot_tables(
+      ReadSlotTablesRequest request) = 0;
+  virtual Task<Result<SlotTable>> update_slot_table(UpdateSlotTableRequest request) = 0;
   // If the swap happened, succeeds only once every monitor has its commit, or every member has
   // witnessed it.
   virtual Task<Result<PgRecord>> activate_pg(ActivatePgRequest request) = 0;

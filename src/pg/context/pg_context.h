@@ -10,6 +10,7 @@
 #include "pg/context/recovery_throttle.h"
 #include "pg/context/reference_clock.h"
 #include "pg/context/reserve_budget.h"
+#include "pg/context/slot_table_cache.h"
 #include "protocol/peer_messages.h"
 #include "rpc/messenger.h"
 #include "store/store.h"
@@ -29,6 +30,7 @@ struct PgContext {
   absl::flat_hash_map<NodeId, MonotonicTime> full_peers;
   // The entries that this node has received from primaries.
   uint64_t received_entry_count = 0;
+  SlotTableCache slot_tables;
   RecoveryThrottle recovery_throttle{scheduler, options};
   ReserveBudget reserve_budget{scheduler, store};
   ReaderLeases reader_leases{scheduler, store};

@@ -1,9 +1,21 @@
 #pragma once
 
+#include "common/admission_counter.h"
 #include "protocol/tombstone_age.h"
 #include "rpc/send_window.h"
 
 namespace reckon {
+
+struct ShardOptions {
+  // What one holder has in flight: the reads for which clients wait, and all other requests.
+  AdmissionLimits read_limits{.max_request_count = 2048, .max_bytes = 256 * kMiB};
+  AdmissionLimits background_limits{.max_request_count = 1024, .max_bytes = 64 * kMiB};
+  // The gets for which one member is fetching shards, and the sizes of their records.
+  AdmissionLimits decoding_limits{.max_request_count = 2048, .max_bytes = 256 * kMiB};
+  // A get asks further holders after this long, or later while most replies take as long.
+  Duration min_hedge_delay = 30ms;
+  uint64_t decoded_cache_bytes = 256 * kMiB;
+};
 
 struct PgOptions {
   // For appends, confirmations and lookups.
@@ -75,6 +87,8 @@ struct PgOptions {
   // The pause between two scans of the prefixes of lifecycle rules, and the unit of their ages.
   Duration lifecycle_scan_interval = 10min;
   std::chrono::seconds lifecycle_day = 24h;
+
+  ShardOptions shards;
 };
 
 }  // namespace reckon

@@ -5,6 +5,7 @@
 #include "pg/read/member_listing.h"
 #include "pg/read/undecided_keys.h"
 #include "protocol/monitor_messages.h"
+#include "runtime/deferred_check.h"
 
 namespace reckon {
 namespace {
@@ -93,7 +94,7 @@ tl::unexpected<Error> PgHost::make_ownership_error(PgId id, std::string_view rol
       context_.self.node_id, role, id, context_.map->get_epoch());
 }
 
-void PgHost::read_object(PgId id, std::string key, ByteRange range,
+void PgHost::read_record(PgId id, std::string key, ByteRange range, RecordForm form,
                          Callback<Result<StoredObject>> on_done) {
   Pg* const pg = pgs_.find_pg(id);
   if (pg != nullptr && pg->is_active() &&
@@ -103,16 +104,19 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
       // After an error, the index row decides, and another holder may have an intact copy.
       return store.try_read_object(
           id, key, range,
-          guard_.bind([this, id, key, range,
+          guard_.bind([this, id, key, range, form,
                        on_done = std::move(on_done)](Result<StoredObject> object) mutable {
-            if (object) return on_done(std::move(object));
-            read_after_barrier(id, std::move(key), range, std::move(on_done));
+            if (object && (form == RecordForm::Content ||
+                           run_deferred_check(object->data, object->data.view()))) {
+              return finish_read(id, std::move(object), range, form, std::move(on_done));
+            }
+            read_after_barrier(id, std::move(key), range, form, std::move(on_done));
           }));
     }
     // The pg may change during the lookup, so the read starts again.
     return store.prefetch_object(
-        id, key, guard_.bind([this, id, key, range, on_done = std::move(on_done)]() mutable {
-          read_object(id, std::move(key), range, std::move(on_done));
+        id, key, guard_.bind([this, id, key, range, form, on_done = std::move(on_done)]() mutable {
+          read_record(id, std::move(key), range, form, std::move(on_done));
         }));
   }
   if (pg != nullptr && pg->is_joining()) {
@@ -122,18 +126,31 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
     if (pg->is_primary()) pg->expedite_peering();
     return on_done(pg->make_peering_error());
   }
-  read_after_barrier(id, std::move(key), range, std::move(on_done));
+  read_after_barrier(id, std::move(key), range, form, std::move(on_done));
 }
 
-void PgHost::read_after_barrier(PgId id, std::string key, ByteRange range,
+void PgHost::read_after_barrier(PgId id, std::string key, ByteRange range, RecordForm form,
                                 Callback<Result<StoredObject>> on_done) {
+  auto finish = [this, id, range, form,
+                 on_done = std::move(on_done)](Result<StoredObject> object) mutable {
+    finish_read(id, std::move(object), range, form, std::move(on_done));
+  };
   pass_read_barrier(
-      id, key, [this, key, range, on_done = std::move(on_done)](Result<PgView> view) mutable {
-        if (!view) return on_done(forward_error(view));
+      id, key, [this, key, range, finish = std::move(finish)](Result<PgView> view) mutable {
+        if (!view) return finish(forward_error(view));
         read_tasks_.spawn(
             forward_result(read_through_holders(context_, std::move(*view), std::move(key), range),
-                           std::move(on_done)));
+                           std::move(finish)));
       });
+}
+
+void PgHost::finish_read(PgId id, Result<StoredObject> object, ByteRange range, RecordForm form,
+                         Callback<Result<StoredObject>> on_done) {
+  if (!object || !object->info.is_coded() || form == RecordForm::Stored) {
+    return on_done(std::move(object));
+  }
+  read_tasks_.spawn(forward_result(coded_reader_.read_content(id, std::move(*object), range),
+                                   std::move(on_done)));
 }
 
 void PgHost::list_keys(ListRequest request, Callback<Result<ListResult>> on_done) {
@@ -283,6 +300,8 @@ Task<void> PgHost::run_maintenance() {
       co_await sleep_for(context_.scheduler, kMaintenanceSliceInterval);
     }
     scrub_service_.run_maintenance();
+    shard_service_.run_maintenance();
+    slot_table_follower_.run_maintenance();
     const MonotonicTime idle_time = context_.scheduler.get_time() - kUploadDirectoryIdleTimeout;
     std::erase_if(upload_directories_,
                   [&](const auto& entry) { return entry.second->get_last_use_time() < idle_time; });

@@ -4,9 +4,9 @@
 #include "pg/host/peer_dispatcher.h"
 #include "pg/read/upload_directory.h"
 #include "pg/scrub/scrub_service.h"
+#include "pg/shards/coded_reader.h"
 #include "pg/usage/usage_sampler.h"
 #include "protocol/list_messages.h"
-#include "runtime/deferred_check.h"
 
 namespace reckon {
 
@@ -29,19 +29,17 @@ class PgHost {
 
   // These check ownership under the current map and fail with the codes listed in ReplyHeader. They
   // wait briefly for a pg that is peering. `on_done` runs exactly once, possibly inside the call.
-  // The data of read_object() may have a DeferredCheck, so it must only be sent in a reply.
+  //
+  // Returns content, also of a coded record, whose info is then as it was first written. The data
+  // may have a DeferredCheck, so it must only be sent in a reply.
   void read_object(PgId id, std::string key, ByteRange range,
-                   Callback<Result<StoredObject>> on_done);
-  void read_verified_object(PgId id, const std::string& key, ByteRange range,
+                   Callback<Result<StoredObject>> on_done) {
+    read_record(id, std::move(key), range, RecordForm::Content, std::move(on_done));
+  }
+  // Returns the record as it is stored, so the data of a coded one is its locator.
+  void read_verified_object(PgId id, std::string key, ByteRange range,
                             Callback<Result<StoredObject>> on_done) {
-    read_object(
-        id, key, range,
-        [this, id, key, range, on_done = std::move(on_done)](Result<StoredObject> object) mutable {
-          if (object && !run_deferred_check(object->data, object->data.view())) {
-            return read_after_barrier(id, key, range, std::move(on_done));
-          }
-          on_done(std::move(object));
-        });
+    read_record(id, std::move(key), range, RecordForm::Stored, std::move(on_done));
   }
   void mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done,
                      AccessCheck check_access = {});
@@ -74,12 +72,21 @@ class PgHost {
   DamageReport get_damage_report() const;
   PgContext& get_context() { return context_; }
   const PgContext& get_context() const { return context_; }
+  ShardClient& get_shard_client() { return shard_client_; }
+  const ShardService& get_shard_service() const { return shard_service_; }
+  const CodedReader& get_coded_reader() const { return coded_reader_; }
 
  private:
+  enum class RecordForm : uint8_t { Content, Stored };
+
   void set_members(PgId id, std::vector<Member> members, Epoch epoch);
   void resume_pgs();
-  void read_after_barrier(PgId id, std::string key, ByteRange range,
+  void read_record(PgId id, std::string key, ByteRange range, RecordForm form,
+                   Callback<Result<StoredObject>> on_done);
+  void read_after_barrier(PgId id, std::string key, ByteRange range, RecordForm form,
                           Callback<Result<StoredObject>> on_done);
+  void finish_read(PgId id, Result<StoredObject> object, ByteRange range, RecordForm form,
+                   Callback<Result<StoredObject>> on_done);
   void handle_find_object(FindObjectRequest request, Responder<ListResult> responder);
   // Returns whether this node is the primary of `id`, and no write that it has accepted can still
   // commit.
@@ -97,6 +104,11 @@ class PgHost {
   PeerDispatcher dispatcher_;
   ScrubService scrub_service_;
   UsageSampler usage_sampler_{context_, pgs_};
+  ShardService shard_service_{context_};
+  ShardClient shard_client_{context_, shard_service_};
+  SlotTableFollower slot_table_follower_{context_, pgs_, shard_service_};
+  CodedReader coded_reader_{context_, shard_client_, slot_table_follower_,
+                            std::bind_front(&PgHost::read_verified_object, this)};
   // Of the pools whose uploads were listed recently.
   std::map<PoolId, std::shared_ptr<UploadDirectory>> upload_directories_;
   // As in DamageReport.

@@ -43,4 +43,25 @@ class AdmissionCounter {
   uint64_t total_bytes_ = 0;
 };
 
+// Counts one request, if it is admitted, until its own destruction.
+class AdmissionPermit {
+ public:
+  AdmissionPermit(AdmissionCounter& counter, uint64_t size_bytes)
+      : counter_(counter),
+        size_bytes_(size_bytes),
+        is_granted_(counter.admit_request(size_bytes)) {}
+  AdmissionPermit(const AdmissionPermit&) = delete;
+  AdmissionPermit& operator=(const AdmissionPermit&) = delete;
+  ~AdmissionPermit() {
+    if (is_granted_) counter_.release_request(size_bytes_);
+  }
+
+  bool is_granted() const { return is_granted_; }
+
+ private:
+  AdmissionCounter& counter_;
+  uint64_t size_bytes_;
+  bool is_granted_;
+};
+
 }  // namespace reckon

@@ -1,0 +1,187 @@
+#include "pg/shards/shard_client.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+// For this long after a holder has failed to answer in time, gets prefer other holders.
+constexpr Duration kSlowHolderPeriod = 1s;
+
+}  // namespace
+
+// One run of ShardClient::fetch_shards().
+class ShardClient::Fetch {
+ public:
+  Fetch(ShardClient& client, const CodedRecord& record, SlotSet slots, bool is_background)
+      : client_(client),
+        context_(client.context_),
+        record_(record),
+        is_background_(is_background),
+        decoder_(record.locator),
+        planner_(record.locator.profile, slots, list_sources()) {}
+
+  Task<Result<ShardDecoder>> run() {
+    while (planner_.get_status() == ShardReadStatus::InProgress) {
+      event_ = {};
+      send_requests();
+      co_await event_;
+    }
+    for (const Request& request : requests_) {
+      if (request.state == RequestState::Overdue) client_.mark_holder_slow(request.node_id);
+    }
+    if (planner_.get_status() == ShardReadStatus::Complete) co_return std::move(decoder_);
+    co_return make_error(planner_.get_status() == ShardReadStatus::Missing ? ErrorCode::NotFound
+                                                                           : ErrorCode::Unavailable,
+                         "too few of the {} shards of version {} of pg {} are readable: {}",
+                         record_.locator.profile, record_.id.version, record_.pg, last_error_);
+  }
+
+ private:
+  enum class RequestState : uint8_t { Idle, Pending, Overdue };
+
+  struct Request {
+    NodeId node_id;
+    ShardTarget target;
+    // No other store should have the shard.
+    bool is_only_holder = false;
+    RequestState state = RequestState::Idle;
+  };
+
+  // Also fills `requests_`. A former holder is more likely to have an old shard than the current
+  // one.
+  std::vector<ShardSource> list_sources() {
+    std::vector<ShardSource> sources;
+    const SlotTable& table = *record_.table;
+    for (SlotIndex slot = 0; slot < table.slots.size(); ++slot) {
+      const std::vector<SlotHolder>& holders = table.slots[slot].holders;
+      for (size_t index = holders.size(); index-- > 0;) {
+        const auto [node_id, store_id] = holders[index];
+        if (is_store_lost(*context_.map, node_id, store_id)) continue;
+        const HolderHealth health = client_.get_holder_health(node_id);
+        // An incomplete slot is being repaired, and often lacks the shard.
+        const bool is_doubtful = !table.slots[slot].is_complete && !is_background_;
+        sources.push_back({slot, is_doubtful ? std::max(health, HolderHealth::Slow) : health});
+        requests_.push_back({node_id, make_shard_target(record_.pg, table, slot, index),
+                             table.slots[slot].is_verified()});
+      }
+    }
+    return sources;
+  }
+
+  void send_requests() {
+    const std::vector<size_t> indexes = planner_.plan_requests();
+    if (!indexes.empty() && !hedge_timer_.is_running()) {
+      // A repair reads no extra shard unless a holder is unresponsive.
+      hedge_timer_.start(is_background_ ? context_.options.peer_timeout : client_.get_hedge_delay(),
+                         [this] { mark_requests_overdue(); });
+    }
+    for (const size_t index : indexes) tasks_.spawn(read_shard(index));
+  }
+
+  void mark_requests_overdue() {
+    RECKON_COUNT_EVENT("pg_shard_read_hedged");
+    for (size_t index = 0; index < requests_.size(); ++index) {
+      if (requests_[index].state != RequestState::Pending) continue;
+      requests_[index].state = RequestState::Overdue;
+      planner_.mark_overdue(index);
+    }
+    event_.get_callback()();
+  }
+
+  Task<void> read_shard(size_t index) {
+    Request& request = requests_[index];
+    request.state = RequestState::Pending;
+    const MonotonicTime send_time = context_.scheduler.get_time();
+    const ReadShardRequest message{request.target, record_.id, false, is_background_};
+    const CallOptions options =
+        is_background_ ? client_.get_background_options()
+                       : make_transfer_options(context_.options.peering_timeout, Channel::Data);
+    Result<ReadShardRequest::Reply> reply =
+        co_await client_.call_holder(request.node_id, message, options);
+    request.state = RequestState::Idle;
+    if (reply && !is_background_) {
+      client_.reply_latency_.record_latency(context_.scheduler.get_time() - send_time);
+    }
+    planner_.record_outcome(
+        index, classify_result(request, reply.and_then([&](ReadShardRequest::Reply& shard) {
+          return decoder_.add_shard(request.target.slot, std::move(shard.data));
+        })));
+    event_.get_callback()();
+  }
+
+  ShardReadOutcome classify_result(const Request& request, const Result<void>& result) {
+    if (result) return ShardReadOutcome::Verified;
+    last_error_ = fmt::format("node {}: {}", request.node_id, result.error().message);
+    if (has_error_code(result, ErrorCode::NotFound) || has_error_code(result, ErrorCode::Corrupt)) {
+      RECKON_COUNT_EVENT("pg_shard_missing");
+      if (request.is_only_holder && !is_background_) {
+        client_.local_service_.report_damage(record_.pg);
+      }
+      return ShardReadOutcome::Missing;
+    }
+    client_.mark_holder_slow(request.node_id);
+    return ShardReadOutcome::Unreachable;
+  }
+
+  ShardClient& client_;
+  PgContext& context_;
+  const CodedRecord& record_;
+  bool is_background_;
+  // By the index of the source in `planner_`.
+  std::vector<Request> requests_;
+  ShardDecoder decoder_;
+  ShardReadPlanner planner_;
+  std::string last_error_ = "their holders are lost";
+  // Completes after each reply or hedge timeout.
+  Future<> event_;
+  Timer hedge_timer_{context_.scheduler};
+  TaskScope tasks_;
+};
+
+Task<Result<void>> ShardClient::write_shard(PgId pg, SlotTablePointer table, Shard shard) {
+  const SlotIndex slot = shard.header.slot;
+  const ShardId id = shard.header.get_id();
+  const NodeId node_id = table->slots.at(slot).holders.front().node_id;
+  WriteShardRequest request{make_shard_target(pg, *table, slot), std::move(shard)};
+  const Result<ShardAcknowledgement> reply = co_await call_holder(node_id, std::move(request));
+  RECKON_CO_RETURN_IF_ERROR(reply);
+  if (reply->content_hash == id.content_hash) co_return {};
+  co_return make_error(ErrorCode::ConditionFailed,
+                       "node {} has content_hash={:016x} as version {} of shard set {}", node_id,
+                       reply->content_hash, id.version, pg.get_shard_set(slot));
+}
+
+Task<Result<ShardDecoder>> ShardClient::fetch_shards(CodedRecord record, SlotSet slots,
+                                                     bool is_background) {
+  if (record.table->profile != record.locator.profile) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "version {} of pg {} has erasure code {}, but the slot table has {}",
+                         record.id.version, record.pg, record.locator.profile,
+                         record.table->profile);
+  }
+  Fetch fetch(*this, record, slots, is_background);
+  co_return co_await fetch.run();
+}
+
+Task<Result<Bytes>> ShardClient::restore_shard(CodedRecord record, SlotIndex slot) {
+  const Result<ShardDecoder> decoder =
+      co_await fetch_shards(std::move(record), SlotSet().set(slot));
+  RECKON_CO_RETURN_IF_ERROR(decoder);
+  co_return decoder->read_shard(slot);
+}
+
+HolderHealth ShardClient::get_holder_health(NodeId node_id) const {
+  const auto liveness = context_.map->get_liveness(node_id);
+  if (!liveness.is_up) return HolderHealth::Down;
+  const auto overdue = overdue_times_.find(node_id);
+  const bool was_overdue = overdue != overdue_times_.end() &&
+                           context_.scheduler.get_time() < overdue->second + kSlowHolderPeriod;
+  return liveness.is_slow || was_overdue ? HolderHealth::Slow : HolderHealth::Fast;
+}
+
+void ShardClient::mark_holder_slow(NodeId node_id) {
+  overdue_times_[node_id] = context_.scheduler.get_time();
+}
+
+}  // namespace reckon
