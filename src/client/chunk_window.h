@@ -8,8 +8,13 @@ namespace reckon {
 // as arrived last in half of their timeout.
 class ChunkWindow {
  public:
-  ChunkWindow(const ClientContext& context, Duration timeout)
-      : context_(&context), timeout_(timeout) {}
+  // As many as one reply may have.
+  static constexpr size_t kInitialSize = ReadRequest::kMaxContentSize / kMaxInlineSize;
+
+  ChunkWindow(const ClientContext& context, Duration timeout, size_t initial_size = kInitialSize)
+      : context_(&context),
+        timeout_(timeout),
+        size_(std::make_shared<size_t>(std::min(initial_size, context.options.chunk_window))) {}
 
   // While large requests wait in the client, a further chunk would only delay the other streams.
   size_t get_size() const {
@@ -38,7 +43,7 @@ class ChunkWindow {
   const ClientContext* context_;
   Duration timeout_;
   // A chunk may outlive its stream.
-  std::shared_ptr<size_t> size_ = std::make_shared<size_t>(1);
+  std::shared_ptr<size_t> size_;
 };
 
 }  // namespace reckon

@@ -79,8 +79,9 @@ struct ClientContext {
     data_window.record_round_trip(latency);
     bulk_window.record_round_trip(latency);
   }
-  void record_read_size(size_t size_bytes) {
-    datagrams.record_read_size(size_bytes);
+  // A stat or a short range says nothing about the size of the next get.
+  void record_read_size(size_t size_bytes, uint64_t requested_size) {
+    if (requested_size > datagram::kMaxDataSize) datagrams.record_read_size(size_bytes);
     mean_read_size_bytes = (7 * mean_read_size_bytes + size_bytes) / 8;
   }
   void record_read(MonotonicTime time) {

@@ -46,10 +46,11 @@ void ClientCore::get(std::string_view pool, std::string_view key, const GetOptio
                      Callback<Result<Object>> on_done) {
   Result<ReadRequest> request = make_read_request(key, options);
   if (!request) return router_.run_task(return_error<Object>(request.error()), std::move(on_done));
+  request->content_range = {options.offset, options.length.value_or(UINT64_MAX)};
   router_.read_key(pool, std::move(*request), {options.timeout},
                    [this, path = ObjectPath{std::string(pool), std::string(key)}, options,
                     on_done = std::move(on_done)](Result<ReadResult> head) mutable {
-                     if (!head || head->info.kind != ObjectKind::Manifest) {
+                     if (!head || !head->needs_chunk_reads()) {
                        return on_done(make_object(std::move(head)));
                      }
                      router_.run_task(

@@ -113,6 +113,7 @@ Result<Object> make_object(Result<ReadResult> result) {
   RECKON_RETURN_IF_ERROR(metadata);
   Object object{make_object_stat(std::move(result->info)), std::move(result->data)};
   object.stat.metadata = std::move(*metadata);
+  if (!result->content.empty()) object.data = std::move(result->content.pieces.front());
   return object;
 }
 

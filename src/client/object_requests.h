@@ -26,7 +26,7 @@ Result<Version> get_mutation_version(const Result<MutationResult>& result);
 
 ObjectStat make_object_stat(ObjectInfo info);
 
-// Maps an absent key to NotFound. For a large object, `data` is the encoded manifest.
+// Maps an absent key to NotFound. If ReadResult::needs_chunk_reads(), `data` is the manifest.
 Result<Object> make_object(Result<ReadResult> result);
 
 }  // namespace reckon

@@ -7,6 +7,9 @@
 namespace reckon {
 namespace {
 
+// More than the metadata and the usual map update of a reply.
+constexpr size_t kMaxReplyOverheadSize = 32 * kKiB;
+
 double draw_jitter(Scheduler& scheduler) { return apply_jitter(scheduler, 1s) / 1.0s; }
 
 }  // namespace
@@ -228,7 +231,14 @@ void Operation::record_transfers(MonotonicTime time) {
       (last_error_ && !is_unanswered(Result<void>(tl::unexpected(*last_error_))))) {
     return;
   }
-  if (std::ranges::any_of(history_.attempts, &Attempt::is_transferring)) {
+  if (history_.channel == Channel::Data) {
+    const auto receives_chunks = [&](const Attempt& attempt) {
+      return attempt.is_transferring &&
+             context.messenger.get_transport().get_partial_frame_size(attempt.connection) >
+                 context.options.chunk_size + kMaxReplyOverheadSize;
+    };
+    if (std::ranges::none_of(history_.attempts, receives_chunks)) return;
+  } else if (std::ranges::any_of(history_.attempts, &Attempt::is_transferring)) {
     get_window().record_transfer(time);
   } else if (!permit_.is_waiting() || !get_window().is_delayed_by_transfer(time)) {
     return;

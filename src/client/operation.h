@@ -37,7 +37,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
  protected:
   // `size_bytes` is AttemptHistory::size_bytes. With `options.waits_for_transfer`, the timeout
   // restarts while an attempt's connection transfers data, or while the operation waits in the
-  // window behind such an attempt.
+  // window behind such an attempt. On Channel::Data, only a reply of several chunks counts.
   Operation(ClientSession& session, RequestKind kind, KeyLocation location, CallOptions options,
             size_t size_bytes = 0);
 
@@ -91,10 +91,11 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
     const ClusterMap& map = session_->get_map();
     const NodeId node = attempt.path.node;
     // A path that is slower than the timeout of one call must still deliver a reply.
-    const CallOptions options{.timeout = std::max(5 * context.options.send_timeout,
-                                                  attempt.send_time - history_.first_send_time),
-                              .channel = history_.channel,
-                              .waits_for_transfer = history_.channel == Channel::Bulk};
+    const CallOptions options{
+        .timeout = std::max(5 * context.options.send_timeout,
+                            attempt.send_time - history_.first_send_time),
+        .channel = history_.channel,
+        .waits_for_transfer = history_.channel == Channel::Bulk || transfer_timeout_ > 0s};
     if (attempt.is_datagram()) {
       context.datagrams.call(map, node, session_->map_tracker.get_cluster_time(attempt.send_time),
                              request, options.timeout, std::move(on_reply));

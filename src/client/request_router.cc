@@ -34,6 +34,12 @@ CallOptions add_transfer_wait(CallOptions options, std::string_view key) {
   return options;
 }
 
+CallOptions add_transfer_wait(CallOptions options, const ReadRequest& request) {
+  options = add_transfer_wait(options, request.key);
+  options.waits_for_transfer |= request.content_range.has_value();
+  return options;
+}
+
 // The pool of an operation: the name that the caller gave, and what it resolved to.
 struct PoolBinding {
   std::string name;
@@ -49,7 +55,7 @@ class ReadOperation final : public Operation {
                 uint64_t member_selector, ReadRequest request, CallOptions options,
                 size_t expected_size_bytes, Callback<Result<ReadResult>> on_done)
       : Operation(router.get_session(), RequestKind::Read, location,
-                  add_transfer_wait(options, request.key), expected_size_bytes),
+                  add_transfer_wait(options, request), expected_size_bytes),
         router_(router),
         pool_(std::move(pool)),
         request_(std::move(request)),
@@ -63,12 +69,10 @@ class ReadOperation final : public Operation {
     }
   }
 
-  static size_t get_data_size(const ReadResult& result) { return result.data.size(); }
+  static size_t get_data_size(const ReadResult& result) { return result.get_data_size(); }
 
   void report_success(ReadResult result) {
-    const ByteRange& range = request_.range;
-    const uint64_t size_bytes = result.info.size_bytes;
-    const uint64_t length = std::min(range.length, size_bytes - std::min(range.offset, size_bytes));
+    const uint64_t length = request_.range.get_clamped_length(result.info.size_bytes);
     const bool is_data_omitted =
         (was_pipelined_ || was_datagram_) && result.data.empty() && length > 0;
     add_version_floor(result.info, pool_.version_floor);
@@ -76,7 +80,7 @@ class ReadOperation final : public Operation {
     ClientContext& context = router_.get_context();
     if (result.is_hot) context.hot_keys.mark_hot(get_location().key_hash);
     if (!is_data_omitted) {
-      context.record_read_size(length);
+      context.record_read_size(std::max(length, result.content.size()), request_.range.length);
       return std::exchange(on_done_, nullptr)(std::move(result));
     }
     if (result.is_hot && !request_.is_for_fence)
@@ -107,6 +111,13 @@ class ReadOperation final : public Operation {
                                       : kMaxInlineSize;
     was_datagram_ |= attempt.is_datagram();
     if (attempt.is_datagram()) request_.range.length_limit = datagram::kMaxDataSize;
+    if (request_.content_range) {
+      // A relay buffers whole replies, so it gets none that is longer than one chunk.
+      const bool is_restricted = request_.range.length_limit < kMaxInlineSize;
+      request_.content_range->length_limit = std::min(
+          is_restricted || attempt.is_relayed() ? request_.range.length_limit : UINT64_MAX,
+          ReadRequest::kMaxContentSize / kMaxInlineSize * get_session().context.options.chunk_size);
+    }
     send_message(this, attempt, request_);
   }
 

@@ -122,7 +122,7 @@ Task<Result<StreamReader>> StreamReader::open(RequestRouter& router, ObjectPath 
 
 Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path,
                                           GetOptions options, Result<ReadResult> head) {
-  const bool is_large = head && head->info.kind == ObjectKind::Manifest;
+  const bool is_large = head && head->needs_chunk_reads();
   Result<Object> object = make_object(std::move(head));
   RECKON_RETURN_IF_ERROR(object);
   const uint64_t size_bytes = object->stat.size_bytes;
@@ -142,11 +142,11 @@ Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path
   Result<Manifest> manifest = decode_manifest(object->data, size_bytes);
   RECKON_RETURN_IF_ERROR(manifest);
   reader.manifest_ = std::move(*manifest);
-  reader.extent_offset_ = reader.range_offset_ = offset;
-  reader.unrequested_size_ = reader.range_size_;
+  reader.range_offset_ = offset;
   reader.progress_time_ = std::make_shared<MonotonicTime>();
   reader.record_progress();
   const UploadKeys keys{hash_object_name(reader.path_.key), reader.manifest_.upload_id};
+  reader.cursor_ = {keys.key_hash, offset, reader.range_size_};
   router.run_task(renew_reader_lease(router, reader.path_.pool, keys, reader.progress_time_),
                   [](const Result<void>&) {});
   return reader;
@@ -164,26 +164,17 @@ uint64_t StreamReader::get_read_ahead_size() const {
 
 void StreamReader::request_chunks(uint64_t held_size) {
   const size_t reserved_count = held_size > 0 ? 1 : 0;
-  while (unrequested_size_ > 0 && chunks_in_flight_.size() + reserved_count < window_.get_size()) {
-    while (extent_offset_ >= manifest_.extents[extent_index_].size_bytes) {
-      extent_offset_ -= manifest_.extents[extent_index_++].size_bytes;
-    }
-    const Extent& extent = manifest_.extents[extent_index_];
-    const uint64_t chunk_offset = extent_offset_ % extent.chunk_size;
-    const uint64_t length =
-        std::min({extent.chunk_size - chunk_offset, extent.size_bytes - extent_offset_,
-                  unrequested_size_, max_piece_size_});
+  while (!cursor_.is_at_end() && chunks_in_flight_.size() + reserved_count < window_.get_size()) {
+    ChunkRange chunk = cursor_.locate_chunk(manifest_);
+    const uint64_t length = std::min(chunk.range.length, max_piece_size_);
     const uint64_t buffered_size = held_size + get_read_ahead_size();
     if (buffered_size > 0 && buffered_size + length > max_buffered_size_) return;
-    const UploadKeys keys{hash_object_name(path_.key), manifest_.upload_id};
-    ReadRequest request{.key = keys.make_chunk_key(extent.id, extent_offset_ / extent.chunk_size),
-                        .range = {chunk_offset, length}};
+    ReadRequest request{.key = std::move(chunk.key), .range = {chunk.range.offset, length}};
     chunks_in_flight_.push_back({request});
     router_->read_key(path_.pool, std::move(request), {timeout_, choose_channel(length)},
                       window_.measure_chunk(chunks_in_flight_.size(), length,
                                             chunks_in_flight_.back().result.get_callback()));
-    extent_offset_ += length;
-    unrequested_size_ -= length;
+    cursor_.advance(length);
   }
 }
 
@@ -219,10 +210,8 @@ void StreamReader::seek(uint64_t position) {
   } else {
     chunks_in_flight_.clear();
     // A random access needs only its first chunk.
-    window_ = ChunkWindow(router_->get_context(), timeout_);
-    extent_index_ = 0;
-    extent_offset_ = range_offset_ + position;
-    unrequested_size_ = range_size_ - position;
+    window_ = ChunkWindow(router_->get_context(), timeout_, /*initial_size=*/1);
+    cursor_ = {hash_object_name(path_.key), range_offset_ + position, range_size_ - position};
   }
 }
 

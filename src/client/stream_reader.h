@@ -67,10 +67,8 @@ class StreamReader {
 
   Manifest manifest_;
   uint64_t range_offset_ = 0;
-  // The part of the range that has not been requested. The offset may be past the extent's end.
-  size_t extent_index_ = 0;
-  uint64_t extent_offset_ = 0;
-  uint64_t unrequested_size_ = 0;
+  // The part of the range that has not been requested.
+  ChunkCursor cursor_;
   uint64_t max_buffered_size_ = UINT64_MAX;
   uint64_t max_piece_size_ = kMaxInlineSize;
   ChunkWindow window_{router_->get_context(), timeout_};

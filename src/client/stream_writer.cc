@@ -3,6 +3,7 @@
 #include "client/object_requests.h"
 #include "client/pool_name.h"
 #include "common/allocation_failure.h"
+#include "common/event_counter.h"
 
 namespace reckon {
 
@@ -53,6 +54,8 @@ Task<Result<Version>> StreamWriter::finish(FinishOptions options) {
 Task<void> StreamWriter::abort() {
   status_ = make_error(ErrorCode::InvalidArgument, "the writer is already finished");
   renewal_.reset();
+  // The deletion of the marker could overtake its creation.
+  std::ignore = co_await wait_for_marker();
   if (writer_marker_) co_await writer_marker_->try_delete_marker();
   writer_marker_.reset();
   if (upload_ && !part_) co_await upload_->try_delete_marker();
@@ -76,7 +79,6 @@ Task<void> StreamWriter::discard_part() {
 }
 
 Task<Result<void>> StreamWriter::append_data(Bytes data) {
-  const auto get_buffered_size = [&] { return copied_data_.size() + last_piece_.size(); };
   if (extent_.size_bytes + get_buffered_size() + data.size() > kMaxPutSize) {
     co_return make_error(ErrorCode::InvalidArgument,
                          "the data exceeds {} GiB, the limit of one put or part",
@@ -116,11 +118,12 @@ Task<Result<void>> StreamWriter::open_upload() {
   }
   Result<Upload> upload = co_await (
       part_ ? Upload::open(router_, {path_.pool, path_.key, part_->upload_id}, options_.timeout)
-            : Upload::create(router_, path_, Upload::Kind::Stream, {}, options_.timeout));
+            : Upload::prepare(router_, path_, Upload::Kind::Stream, options_.timeout));
   RECKON_CO_RETURN_IF_ERROR(upload);
   upload_ = std::move(*upload);
   upload_->set_commit_function(commit_);
   if (part_) co_return co_await create_writer_marker();
+  marker_creation_ = upload_->start_marker_creation();
   // Never kPartListExtentId or kCommitListExtentId.
   extent_.id = {router_.get_context().scheduler.generate_random() | 1};
   co_return {};
@@ -137,9 +140,22 @@ Task<Result<void>> StreamWriter::create_writer_marker() {
   co_return {};
 }
 
+Task<Result<void>> StreamWriter::wait_for_marker() {
+  if (!marker_creation_) co_return {};
+  const Future<Result<MutationResult>> creation = *std::exchange(marker_creation_, std::nullopt);
+  Result<void> result = upload_->check_write(co_await creation);
+  if (!result) upload_.reset();
+  co_return result;
+}
+
 Task<Result<void>> StreamWriter::send_buffer() {
   if (!upload_) RECKON_CO_RETURN_IF_ERROR(co_await open_upload());
-  RECKON_CO_RETURN_IF_ERROR(co_await upload_->renew_marker());
+  // The primary evaluates the condition of a chunk on the pending marker, which nearly always
+  // arrives before a large chunk does.
+  if (marker_creation_ && (marker_creation_->is_ready() || get_buffered_size() < kMinBulkSize)) {
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_for_marker());
+  }
+  if (!marker_creation_) RECKON_CO_RETURN_IF_ERROR(co_await upload_->renew_marker());
   while (chunks_in_flight_.size() >= window_.get_size()) {
     RECKON_CO_RETURN_IF_ERROR(co_await wait_for_oldest_chunk());
   }
@@ -147,9 +163,12 @@ Task<Result<void>> StreamWriter::send_buffer() {
   if (chunk.empty()) co_return {};
   const uint64_t chunk_index = extent_.size_bytes / extent_.chunk_size;
   extent_.size_bytes += chunk.size();
-  auto on_done = [chunk_index, chunk, set_result = chunks_in_flight_.emplace_back().get_callback()](
+  auto on_done = [chunk_index, chunk, is_early = marker_creation_.has_value(),
+                  set_result = chunks_in_flight_.emplace_back().get_callback()](
                      const Result<MutationResult>& result) {
-    set_result(ChunkWrite{chunk_index, copy_result(result), result ? Bytes() : chunk});
+    const bool is_applied = result && result->outcome == MutationOutcome::Applied;
+    set_result(
+        ChunkWrite{chunk_index, copy_result(result), is_applied ? Bytes() : chunk, is_early});
   };
   upload_->write_chunk(
       extent_.id, chunk_index, std::move(chunk), options_.timeout,
@@ -159,16 +178,22 @@ Task<Result<void>> StreamWriter::send_buffer() {
 
 Task<Result<void>> StreamWriter::wait_for_oldest_chunk() {
   const RetrySchedule schedule(router_.get_context(), options_.timeout);
+  RECKON_CO_RETURN_IF_ERROR(co_await wait_for_marker());
   ChunkWrite write = co_await chunks_in_flight_.front();
   chunks_in_flight_.pop_front();
+  const bool has_overtaken_marker =
+      write.is_early && write.result && write.result->outcome != MutationOutcome::Applied;
   // The chunk's timeout began before this call. A second write of a chunk changes nothing.
-  if ((has_error_code(write.result, ErrorCode::Unavailable) ||
-       has_error_code(write.result, ErrorCode::OutcomeUnknown)) &&
-      !schedule.has_expired()) {
+  const bool has_timed_out = has_error_code(write.result, ErrorCode::Unavailable) ||
+                             has_error_code(write.result, ErrorCode::OutcomeUnknown);
+  if (has_overtaken_marker || (has_timed_out && !schedule.has_expired())) {
+    RECKON_COUNT_EVENT("client_chunk_repeated");
     const Future<Result<MutationResult>> repetition;
     upload_->write_chunk(extent_.id, write.index, std::move(write.data),
-                         schedule.get_remaining_time(), repetition.get_callback());
-    if (Result<MutationResult> repeated = co_await repetition) write.result = std::move(repeated);
+                         has_timed_out ? schedule.get_remaining_time() : options_.timeout,
+                         repetition.get_callback());
+    Result<MutationResult> repeated = co_await repetition;
+    if (repeated || has_overtaken_marker) write.result = std::move(repeated);
   }
   co_return upload_->check_write(write.result);
 }

@@ -41,8 +41,10 @@ class StreamWriter {
   struct ChunkWrite {
     uint64_t index = 0;
     Result<MutationResult> result;
-    // Kept only after an error.
+    // Kept unless the write was applied.
     Bytes data;
+    // It was sent before the creation of the marker was confirmed, and may have arrived first.
+    bool is_early = false;
   };
 
   Task<void> resolve_pool(std::shared_ptr<void> guard);
@@ -50,9 +52,11 @@ class StreamWriter {
   Task<Result<Version>> commit_data();
   Task<Result<void>> open_upload();
   Task<Result<void>> create_writer_marker();
+  Task<Result<void>> wait_for_marker();
   Task<Result<void>> send_buffer();
   Task<Result<void>> wait_for_oldest_chunk();
   Task<void> discard_part();
+  size_t get_buffered_size() const { return copied_data_.size() + last_piece_.size(); }
   Bytes take_buffer();
 
   RequestRouter& router_;
@@ -62,6 +66,8 @@ class StreamWriter {
   CommitFunction commit_;
 
   std::optional<Upload> upload_;
+  // Of a stream, until wait_for_marker().
+  std::optional<Future<Result<MutationResult>>> marker_creation_;
   // Of a part. The collector deletes the chunks of an uncommitted part once this is absent.
   std::optional<Upload> writer_marker_;
   // Covers the chunks that have been sent.

@@ -41,8 +41,8 @@ Upload::Upload(RequestRouter& router, ObjectPath path, UploadId id, Kind kind, D
       timeout_(timeout),
       marker_{.object_name = std::move(path.key)} {}
 
-Task<Result<Upload>> Upload::create(RequestRouter& router, ObjectPath path, Kind kind,
-                                    Bytes metadata, Duration timeout, bool is_public) {
+Task<Result<Upload>> Upload::prepare(RequestRouter& router, ObjectPath path, Kind kind,
+                                     Duration timeout) {
   ClientContext& context = router.get_context();
   // The expiry needs the cluster time, which arrives with the first map.
   const RetrySchedule schedule(context, timeout);
@@ -52,9 +52,19 @@ Task<Result<Upload>> Upload::create(RequestRouter& router, ObjectPath path, Kind
   if (kind == Kind::PartWriter) id.value = (id.value & ~uint64_t{1}) | 4;
   Upload upload(router, std::move(path), id, kind, timeout);
   upload.marker_.creation_time = context.scheduler.get_wall_time();
-  upload.marker_.is_public = is_public;
-  upload.metadata_ = std::move(metadata);
-  RECKON_CO_RETURN_IF_ERROR(co_await upload.write_marker(ConditionKind::Absent));
+  co_return upload;
+}
+
+Task<Result<Upload>> Upload::create(RequestRouter& router, ObjectPath path, Kind kind,
+                                    Bytes metadata, Duration timeout, bool is_public) {
+  Result<Upload> upload = co_await prepare(router, std::move(path), kind, timeout);
+  RECKON_CO_RETURN_IF_ERROR(upload);
+  upload->marker_.is_public = is_public;
+  upload->metadata_ = std::move(metadata);
+  const Result<MutationResult> result = co_await upload->start_marker_creation();
+  // Listings show the marker of a multipart upload, so the outcome of its creation matters.
+  if (kind == Kind::Multipart) RECKON_CO_RETURN_IF_ERROR(result);
+  RECKON_CO_RETURN_IF_ERROR(upload->check_write(result));
   co_return upload;
 }
 
@@ -134,13 +144,13 @@ Task<Result<void>> Upload::renew_marker() {
   if (age < max_age && get_cluster_time() + get_lifetime() - max_age < marker_.expiry_time) {
     co_return {};
   }
-  co_return co_await write_marker(ConditionKind::Present);
+  co_return co_await rewrite_marker();
 }
 
 Task<void> Upload::renew_marker_periodically() {
   while (true) {
     co_await sleep_for(router_->get_context().scheduler, Duration(get_lifetime()) / 8);
-    std::ignore = co_await write_marker(ConditionKind::Present);
+    std::ignore = co_await rewrite_marker();
   }
 }
 
@@ -164,15 +174,14 @@ StoredObject Upload::make_receipt(UploadReceipt receipt) const {
           encode_stored(marker)};
 }
 
-Task<Result<void>> Upload::write_marker(ConditionKind condition) {
-  Mutation mutation{.object = make_marker(), .conditions = {{.kind = condition}}};
-  const Result<MutationResult> result =
-      co_await router_->mutate_key(pool_, std::move(mutation), timeout_);
-  // Listings show the marker of a multipart upload, so the outcome of its creation matters.
-  if (kind_ == Kind::Multipart && condition == ConditionKind::Absent) {
-    RECKON_CO_RETURN_IF_ERROR(result);
-  }
-  co_return check_write(result);
+Future<Result<MutationResult>> Upload::start_marker_creation() {
+  return router_->mutate_key(
+      pool_, {.object = make_marker(), .conditions = {{.kind = ConditionKind::Absent}}}, timeout_);
+}
+
+Task<Result<void>> Upload::rewrite_marker() {
+  Mutation mutation{.object = make_marker(), .conditions = {{.kind = ConditionKind::Present}}};
+  co_return check_write(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
 }
 
 void Upload::write_chunk(ExtentId extent_id, uint64_t chunk_index, Bytes data, Duration timeout,
@@ -260,7 +269,7 @@ Task<Result<Version>> Upload::commit_stream(Mutation mutation, Extent extent) {
 
   // If the marker still exists, it existed then too, so the caller's condition is the failed one.
   // The test is a write, because the access key may have no right to read.
-  RECKON_CO_RETURN_IF_ERROR(co_await write_marker(ConditionKind::Present));
+  RECKON_CO_RETURN_IF_ERROR(co_await rewrite_marker());
   co_return version;
 }
 

@@ -44,6 +44,9 @@ class Upload {
   // Writes a new marker, which holds the encoded `metadata` and UploadMarker::is_public.
   static Task<Result<Upload>> create(RequestRouter& router, ObjectPath path, Kind kind,
                                      Bytes metadata, Duration timeout, bool is_public = false);
+  // Writes nothing, so start_marker_creation() must follow.
+  static Task<Result<Upload>> prepare(RequestRouter& router, ObjectPath path, Kind kind,
+                                      Duration timeout);
   // Reads the marker of a multipart upload.
   static Task<Result<Upload>> open(RequestRouter& router, MultipartUpload upload, Duration timeout);
   // Reads nothing, so the result is only for abort_parts().
@@ -62,7 +65,8 @@ class Upload {
   // For the part, the object or the abort.
   void set_commit_function(CommitFunction commit) { commit_ = std::move(commit); }
 
-  // Pass the result to check_write().
+  // Pass the results of these two to check_write().
+  Future<Result<MutationResult>> start_marker_creation();
   void write_chunk(ExtentId extent_id, uint64_t chunk_index, Bytes data, Duration timeout,
                    Callback<Result<MutationResult>> on_done);
   // Converts the result of a write that no reader can see, whose outcome is therefore irrelevant.
@@ -105,7 +109,7 @@ class Upload {
   StoredObject make_receipt(UploadReceipt receipt) const;
   void set_manifest(StoredObject& object, std::vector<Extent> extents,
                     bool is_private = false) const;
-  Task<Result<void>> write_marker(ConditionKind condition);
+  Task<Result<void>> rewrite_marker();
   tl::unexpected<Error> make_closed_error() const;
 
   RequestRouter* router_;

@@ -3,7 +3,7 @@
 // The binary encoding of every message and disk record.
 //
 //   integer, enum, bool, time   LEB128 of the value (two's complement if signed)
-//   std::string, Bytes          length, then the bytes
+//   std::string, Bytes          length, then the bytes; a ByteChain is the same
 //   vector, set, map            element count, then the elements
 //   optional                    0, or 1 and the value
 //   variant                     index of the alternative, then its value
@@ -28,6 +28,7 @@
 #include <utility>
 #include <variant>
 
+#include "common/byte_chain.h"
 #include "common/result.h"
 #include "reckon/bytes.h"
 
@@ -101,7 +102,7 @@ template <typename T>
 bool is_zero(const T& value) {
   if constexpr (Integer<T>) {
     return value == T{};
-  } else if constexpr (ByteString<T> || Container<T>) {
+  } else if constexpr (ByteString<T> || std::is_same_v<T, ByteChain> || Container<T>) {
     return value.empty();
   } else if constexpr (kIsInstance<T, std::optional>) {
     return !value.has_value();
@@ -122,6 +123,14 @@ void write_required_fields(Output& output, const T& value,
   ((Indexes < count ? write_value(output, get<Indexes>(value)) : void()), ...);
 }
 
+template <typename Output>
+void write_bytes(Output& output, const ByteString auto& bytes) {
+  if constexpr (requires { output.share_bytes(bytes); }) {
+    if (output.share_bytes(bytes)) return;
+  }
+  output.append(bytes.data(), bytes.size());
+}
+
 template <typename Output, typename T>
 void write_value(Output& output, const T& value) {
   if constexpr (Integer<T> && std::is_base_of_v<SizeCounter, Output>) {
@@ -135,10 +144,10 @@ void write_value(Output& output, const T& value) {
     } while (remainder != 0);
   } else if constexpr (ByteString<T>) {
     write_value(output, value.size());
-    if constexpr (requires { output.share_bytes(value); }) {
-      if (output.share_bytes(value)) return;
-    }
-    output.append(value.data(), value.size());
+    write_bytes(output, value);
+  } else if constexpr (std::is_same_v<T, ByteChain>) {
+    write_value(output, value.size());
+    for (const Bytes& piece : value.pieces) write_bytes(output, piece);
   } else if constexpr (kIsInstance<T, std::chrono::duration>) {
     write_value(output, value.count());
   } else if constexpr (kIsInstance<T, std::chrono::time_point>) {
@@ -291,6 +300,9 @@ class Reader {
       }
       offset_ += length;
       return true;
+    } else if constexpr (std::is_same_v<T, ByteChain>) {
+      value.pieces.resize(1);
+      return read_value(value.pieces.front());
     } else if constexpr (kIsInstance<T, std::chrono::duration>) {
       return read_converted<typename T::rep>(value);
     } else if constexpr (kIsInstance<T, std::chrono::time_point>) {

@@ -207,6 +207,12 @@ bool TlsTransport::is_transferring(ConnectionId id) const {
          (connection->is_bulk() && net::is_sending(stream.get_socket()));
 }
 
+size_t TlsTransport::get_partial_frame_size(ConnectionId id) const {
+  const Connection* connection = connections_.find(id);
+  if (connection == nullptr || !connection->stream.has_partial_frame()) return 0;
+  return connection->stream.get_partial_frame_size();
+}
+
 void TlsTransport::close_stalled_connections(const Destination& destination) {
   for (Connection* const connection : {connections_.find_outbound(destination, Channel::Control),
                                        connections_.find_outbound(destination, Channel::Data),

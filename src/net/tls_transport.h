@@ -48,6 +48,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   bool is_stalled(ConnectionId id) const override;
   Duration get_stall_duration(ConnectionId id) const override;
   bool is_transferring(ConnectionId id) const override;
+  size_t get_partial_frame_size(ConnectionId id) const override;
   Duration get_handshake_delay() const override { return handshake_queue_.get_delay(); }
   void close_stalled_connections(const Destination& destination) override;
 

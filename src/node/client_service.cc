@@ -24,7 +24,7 @@ size_t get_request_size(const ListRequest& request) { return get_encoded_size(re
 
 uint64_t get_read_size(const auto& /*body*/) { return 0; }
 
-uint64_t get_read_size(const ReadResult& body) { return body.data.size(); }
+uint64_t get_read_size(const ReadResult& body) { return body.get_data_size(); }
 
 // Only a key that may run a gateway can charge a request to another.
 const std::string& select_charged_key(const AccessKey& key, const RequestHeader& header) {
@@ -64,8 +64,9 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
   }
   pg_host_->read_object(
       pg, std::move(request.key), request.range,
-      [this, pg, key_hash, is_chunk, fence_time, start_time = scheduler_.get_time(),
-       on_done = std::move(on_done)](Result<StoredObject> object) {
+      [this, pg, key_hash, is_chunk, fence_time, content_range = request.content_range,
+       start_time = scheduler_.get_time(),
+       on_done = std::move(on_done)](Result<StoredObject> object) mutable {
         if (!object) return on_done(forward_error(object));
         if (object->info.is_disputed) return on_done(make_dispute_error());
         statistics_.reads.data_bytes += object->data.size();
@@ -78,7 +79,16 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
           if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
           result.stamp = {*clock_id_, *fence_time};
         }
-        on_done(std::move(result), pg_host_->get_peering_delay(pg, start_time));
+        const Duration peering_delay = pg_host_->get_peering_delay(pg, start_time);
+        if (!content_range || result.info.kind != ObjectKind::Manifest || result.is_hot) {
+          return on_done(std::move(result), peering_delay);
+        }
+        content_reader_.add_content(
+            *pg_host_, pg, key_hash, *content_range, std::move(result),
+            [this, peering_delay, on_done = std::move(on_done)](ReadResult extended) mutable {
+              statistics_.reads.data_bytes += extended.content.size();
+              on_done(std::move(extended), peering_delay);
+            });
       });
 }
 
@@ -223,7 +233,7 @@ void ClientService::schedule_request(RequestClass& request_class, Request reques
                       Result<decltype(Request::Reply::body)> result, Duration peering_delay = 0s) {
       request_class.scheduler.finish_request(*grant.id, result.has_value());
       if constexpr (std::is_same_v<Request, ReadRequest>) {
-        if (result) fair_scheduler_.record_read_size(key_name, result->data.size());
+        if (result) fair_scheduler_.record_read_size(key_name, result->get_data_size());
       }
       on_done(std::move(result), peering_delay, grant.queue_delay);
     };

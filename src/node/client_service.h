@@ -3,6 +3,7 @@
 #include "common/hot_key_detector.h"
 #include "node/access_key_table.h"
 #include "node/client_statistics.h"
+#include "node/content_reader.h"
 #include "node/reply_header_builder.h"
 #include "node/request_tracker.h"
 
@@ -109,6 +110,7 @@ class ClientService {
   RequestClass bulk_mutations_;
   AdmissionCounter map_waits_;
   AdmissionCounter key_waits_{options_.map_wait_limits};
+  ContentReader content_reader_;
   TaskScope tasks_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "common/byte_chain.h"
 #include "map/cluster_map.h"
 #include "protocol/object.h"
 #include "protocol/slow_node.h"
@@ -95,6 +96,12 @@ struct ReadResult {
   // The object is large, and many reads of this member are for it. Its data should be read from a
   // random member.
   bool is_hot = false;
+  // All of ReadRequest::content_range, or nothing. `data` is the manifest in both cases.
+  ByteChain content;
+
+  // Returns whether the content of the requested range must be read from the chunks.
+  bool needs_chunk_reads() const { return info.kind == ObjectKind::Manifest && content.empty(); }
+  size_t get_data_size() const { return data.size() + content.size(); }
 };
 
 // Tells the primary that an S3 write of a key has begun or ended; see pg/write/key_reservations.h.
@@ -124,6 +131,7 @@ struct WriteIntent {
 struct ReadRequest {
   static constexpr MessageType kType{101};
   using Reply = ClientReply<ReadResult>;
+  static constexpr uint64_t kMaxContentSize = 4 * kMaxInlineSize;
 
   RequestHeader header;
   PoolId pool;
@@ -136,6 +144,9 @@ struct ReadRequest {
   uint8_t member_index = 0;
   // See protocol/reader_lease.h. Nodes of 0.4 ignore it.
   bool renews_reader_lease = false;
+  // If the key has a manifest, the member may add this range of the content to its reply, unless
+  // that is longer than its `length_limit` or kMaxContentSize. Nodes of 0.4 ignore it.
+  std::optional<ByteRange> content_range;
 
   bool is_valid() const { return is_valid_key(key); }
 };
@@ -148,6 +159,9 @@ enum class ConditionKind : uint8_t {
   // one. A delete with this condition writes a tombstone, so that it fails earlier mutations that
   // have it.
   AbsentSince = 3,
+  // Only in a primary's own mutations. The key exists, and its ObjectInfo::sequence equals
+  // `version`.
+  HasSequence = 4,
 };
 
 struct Condition {
@@ -160,6 +174,9 @@ struct Condition {
     if (kind == ConditionKind::Absent) return !info.exists();
     if (kind == ConditionKind::AbsentSince) {
       return !info.exists() && info.get_version() <= version;
+    }
+    if (kind == ConditionKind::HasSequence) {
+      return info.exists() && info.sequence == get_write_sequence(version);
     }
     return info.exists() && (kind == ConditionKind::Present || info.get_version() == version);
   }

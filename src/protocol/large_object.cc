@@ -70,6 +70,18 @@ std::string UploadKeys::make_commit_record_key(ExtentId extent_id) const {
   return make_chunk_key(kCommitListExtentId, extent_id.value);
 }
 
+ChunkRange ChunkCursor::locate_chunk(const Manifest& manifest) {
+  while (extent_offset_ >= manifest.extents[extent_index_].size_bytes) {
+    extent_offset_ -= manifest.extents[extent_index_++].size_bytes;
+  }
+  const Extent& extent = manifest.extents[extent_index_];
+  const uint64_t chunk_offset = extent_offset_ % extent.chunk_size;
+  const UploadKeys keys{key_hash_, manifest.upload_id};
+  return {keys.make_chunk_key(extent.id, extent_offset_ / extent.chunk_size),
+          {chunk_offset, std::min({extent.chunk_size - chunk_offset,
+                                   extent.size_bytes - extent_offset_, remaining_size_})}};
+}
+
 ExtentId get_extent_id(std::string_view key) {
   return ExtentId{key.size() == kChunkKeySize ? read_field(key, 2) : 0};
 }

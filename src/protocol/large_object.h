@@ -112,6 +112,36 @@ struct UploadKeys {
   std::string make_commit_record_key(ExtentId extent_id) const;
 };
 
+// A part of one chunk.
+struct ChunkRange {
+  std::string key;
+  ByteRange range;
+};
+
+// A position in a range of a large object's content. The range must lie within the content.
+class ChunkCursor {
+ public:
+  ChunkCursor() = default;
+  ChunkCursor(uint64_t key_hash, uint64_t offset, uint64_t length)
+      : key_hash_(key_hash), extent_offset_(offset), remaining_size_(length) {}
+
+  bool is_at_end() const { return remaining_size_ == 0; }
+  // Returns the bytes from the position to the end of their chunk or of the range. Requires
+  // !is_at_end(), and the same `manifest` in each call.
+  ChunkRange locate_chunk(const Manifest& manifest);
+  void advance(uint64_t size_bytes) {
+    extent_offset_ += size_bytes;
+    remaining_size_ -= size_bytes;
+  }
+
+ private:
+  uint64_t key_hash_ = 0;
+  size_t extent_index_ = 0;
+  // May be past the end of the extent.
+  uint64_t extent_offset_ = 0;
+  uint64_t remaining_size_ = 0;
+};
+
 // Each returns 0 unless `key` has the length of a chunk key.
 ExtentId get_extent_id(std::string_view key);
 uint64_t get_chunk_index(std::string_view key);

@@ -142,6 +142,10 @@ struct ByteRange {
   uint64_t length = kMaxInlineSize;
   // If the clamped range is longer than this, it selects nothing.
   uint64_t length_limit = kMaxInlineSize;
+
+  uint64_t get_clamped_length(uint64_t size_bytes) const {
+    return std::min(length, size_bytes - std::min(offset, size_bytes));
+  }
 };
 
 enum class MutationOutcome : uint8_t { Applied = 0, ConditionFailed = 1, NotFound = 2 };

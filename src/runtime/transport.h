@@ -146,6 +146,8 @@ class Transport : public FrameSender {
   virtual Duration get_stall_duration(ConnectionId /*connection*/) const { return 0s; }
   // Returns whether a large frame is making progress on `connection`, in either direction.
   virtual bool is_transferring(ConnectionId /*connection*/) const { return false; }
+  // Returns the size of the frame of which only a part has arrived on `connection`, or else 0.
+  virtual size_t get_partial_frame_size(ConnectionId connection) const = 0;
   // Returns for how long handshakes have continuously been waiting for this process's CPU.
   virtual Duration get_handshake_delay() const { return 0s; }
 

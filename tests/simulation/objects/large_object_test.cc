@@ -43,7 +43,8 @@ TEST_F(LargeObjectTest, RangeReadTouchesOnlyItsChunks) {
                            : (offset + expected.size() - 1) / kChunkSize - offset / kChunkSize + 1;
       *read_count = 0;
       EXPECT_EQ(get_data(kKey, {offset, length}), expected);
-      EXPECT_EQ(*read_count, 1 + chunk_count);
+      // The reply with the manifest has a short range too.
+      EXPECT_EQ(*read_count, expected.size() <= 4 * kChunkSize ? 1 : 1 + chunk_count);
     }
   }
 }

@@ -74,6 +74,20 @@ TEST_F(SlowStream, TransfersSucceedOnASlowLink) {
   }
 }
 
+// The reply takes 17 s, and one chunk of it 4 s.
+TEST_F(SlowStream, OnlyAReplyOfSeveralChunksRestartsTheTimeoutOfAGet) {
+  ASSERT_TRUE(cluster.wait_for(start_put()));
+  reduce_link_rate();
+  const auto get_range = [&](uint64_t length, Duration timeout) {
+    const Future<Result<Object>> read;
+    client.get_core().get("default", "film", {0, length, timeout}, read.get_callback());
+    return cluster.wait_for(read);
+  };
+  EXPECT_TRUE(get_range(4 * kMiB, 6s).value().data == data.slice(0, 4 * kMiB));
+  EXPECT_EQ(client.get_core().get_router().get_context().counters.hedge_count, 0);
+  EXPECT_EQ(get_outcome(get_range(kMiB, 2s)), "unavailable");
+}
+
 TEST_F(SlowStream, PutSucceedsIfItsLinkBecomesSlow) {
   const Future<Result<Version>> put = start_put();
   cluster.run_for(1s);

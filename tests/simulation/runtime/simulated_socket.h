@@ -24,8 +24,9 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   virtual bool is_stalled() const = 0;
   // Requires is_stalled().
   virtual Duration get_stall_duration() const = 0;
-  // As Transport::is_transferring().
+  // As in Transport.
   virtual bool is_transferring() const { return false; }
+  virtual size_t get_partial_frame_size() const { return 0; }
   // Null on an outbound connection.
   const std::shared_ptr<const AccessKey>& get_peer_key() const { return peer_key_; }
 

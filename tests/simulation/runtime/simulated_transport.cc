@@ -98,6 +98,11 @@ bool SimulatedTransport::is_transferring(ConnectionId connection) const {
   return socket != nullptr && socket->is_transferring();
 }
 
+size_t SimulatedTransport::get_partial_frame_size(ConnectionId connection) const {
+  const SimulatedSocket* const socket = find_open_socket(connection);
+  return socket != nullptr ? socket->get_partial_frame_size() : 0;
+}
+
 Duration SimulatedTransport::get_handshake_delay() const {
   const SimulatedEventLoop* const loop = process_.get_event_loop();
   return loop == nullptr ? 0s : loop->get_handshake_delay();

@@ -30,6 +30,7 @@ class SimulatedTransport final : public Transport {
   bool is_stalled(ConnectionId connection) const override;
   Duration get_stall_duration(ConnectionId connection) const override;
   bool is_transferring(ConnectionId connection) const override;
+  size_t get_partial_frame_size(ConnectionId connection) const override;
   Duration get_handshake_delay() const override;
   void close_stalled_connections(const Destination& destination) override;
 

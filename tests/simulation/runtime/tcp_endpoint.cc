@@ -48,7 +48,7 @@ void TcpEndpoint::accept_syn() { send_packet(PacketKind::SynAck); }
 void TcpEndpoint::write_bytes(size_t size_bytes, Duration delay, Callback<> on_received) {
   if (state_ != State::Established) return;
   written_size_ += size_bytes;
-  writes_.push_back({written_size_, std::move(on_received)});
+  writes_.push_back({written_size_, size_bytes, std::move(on_received)});
   // The writes of one loop iteration share packets.
   if (std::exchange(is_flush_scheduled_, true)) return;
   events_.schedule_event(delay, [self = self_.lock()] {
@@ -155,6 +155,8 @@ void TcpEndpoint::receive_segment(const Packet& packet) {
     writes.pop_front();
     on_received();
   }
+  const bool is_partial = !writes.empty() && partial_write_time_ != Duration::min();
+  partial_write_size_ = is_partial ? writes.front().size_bytes : 0;
 }
 
 void TcpEndpoint::schedule_acknowledgement() {

@@ -43,6 +43,8 @@ class TcpEndpoint {
   bool is_receiving() const {
     return events_.get_time() - 2 * retransmission_timeout_ < partial_write_time_;
   }
+  // Returns the size of the peer's write of which a part has arrived, or else 0.
+  size_t get_partial_write_size() const { return partial_write_size_; }
 
   // For `on_syn`, which otherwise drops the SYN.
   void accept_syn();
@@ -87,6 +89,7 @@ class TcpEndpoint {
 
   struct Write {
     uint64_t end_offset;
+    size_t size_bytes;
     Callback<> on_received;
   };
 
@@ -152,6 +155,7 @@ class TcpEndpoint {
   Duration echoed_send_time_{};
   // Of the latest segment in order, unless that completed a write.
   Duration partial_write_time_ = Duration::min();
+  size_t partial_write_size_ = 0;
 };
 
 }  // namespace reckon

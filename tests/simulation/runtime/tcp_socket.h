@@ -19,6 +19,9 @@ class TcpSocket final : public SimulatedSocket {
     return is_established() && (endpoint_->is_receiving() ||
                                 (get_channel() == Channel::Bulk && endpoint_->is_sending()));
   }
+  size_t get_partial_frame_size() const override {
+    return is_established() ? endpoint_->get_partial_write_size() : 0;
+  }
   // An outbound socket resets the connection, as SO_LINGER makes a production socket do.
   void close_gracefully() override;
   void close_with_reset() override;

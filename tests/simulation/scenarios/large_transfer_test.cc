@@ -68,6 +68,35 @@ TEST_F(LargeTransfer, ReadClosesTheConnectionOfTheAttemptThatHasLost) {
   }
 }
 
+TEST_F(LargeTransfer, OneReplyHasAnObjectOfFourChunks) {
+  ASSERT_TRUE(cluster.wait_for(start_put(4 * kMiB)));
+  ASSERT_TRUE(get_object(writer));
+  reply_counts.clear();
+  EXPECT_EQ(get_object(writer).value().data.size(), 4 * kMiB);
+  ASSERT_EQ(reply_counts.size(), 1);
+  EXPECT_EQ(reply_counts.begin()->second, 1);
+}
+
+TEST_F(LargeTransfer, PutSendsItsChunksBeforeAnyReply) {
+  FrameHold& replies = holds.hold_replies<MutateRequest>();
+  const Future<Result<Version>> put = start_put(3 * kMiB);
+  cluster.run_for(1s);
+  EXPECT_EQ(body_count, 3);
+  holds.release_frames(replies);
+  EXPECT_TRUE(cluster.wait_for(put));
+  EXPECT_EQ(body_count, 3);
+}
+
+TEST_F(LargeTransfer, PutRepeatsTheChunksThatHaveOvertakenItsMarker) {
+  FrameHold& marker = holds.add_hold({.type = MutateRequest::kType, .max_frame_count = 1});
+  const Future<Result<Version>> put = start_put(2 * kMiB);
+  cluster.run_for(80ms);
+  holds.release_frames(marker);
+  EXPECT_TRUE(cluster.wait_for(put));
+  EXPECT_EQ(body_count, 4);
+  EXPECT_EQ(get_object(writer).value().data.size(), 2 * kMiB);
+}
+
 TEST_F(LargeTransfer, PutWithALateReplySendsItsBodyOnce) {
   FrameHold& replies = holds.hold_replies<MutateRequest>();
   const Future<Result<Version>> put = start_put(kMiB);
