@@ -205,13 +205,15 @@ void Operation::close_stalled_connections(Duration duration) {
 
 // Closing a connection discards what its server has queued. One with other calls stays open.
 void Operation::cancel_transfers(ConnectionId kept_connection) {
-  if (history_.kind != RequestKind::Read || !history_.is_large()) return;
+  if (history_.kind != RequestKind::Read) return;
   Messenger& messenger = session_->context.messenger;
   for (Attempt& attempt : history_.attempts) {
     if (!attempt.is_pending || attempt.connection == kept_connection ||
         messenger.count_pending_calls(attempt.connection) != 1) {
       continue;
     }
+    const size_t reply_size = messenger.get_transport().get_partial_frame_size(attempt.connection);
+    if (!history_.is_large() && reply_size < kMinBulkSize) continue;
     RECKON_COUNT_EVENT("client_transfer_cancelled");
     attempt.is_cancelled = true;
     messenger.get_transport().close(attempt.connection);

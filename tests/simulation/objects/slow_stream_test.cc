@@ -83,8 +83,10 @@ TEST_F(SlowStream, OnlyAReplyOfSeveralChunksRestartsTheTimeoutOfAGet) {
     client.get_core().get("default", "film", {0, length, timeout}, read.get_callback());
     return cluster.wait_for(read);
   };
+  const Duration start_time = cluster.get_time();
   EXPECT_TRUE(get_range(4 * kMiB, 6s).value().data == data.slice(0, 4 * kMiB));
-  EXPECT_EQ(client.get_core().get_router().get_context().counters.hedge_count, 0);
+  // The replies to the hedges have not shared the link.
+  EXPECT_LE((cluster.get_time() - start_time) / 1s, 22);
   EXPECT_EQ(get_outcome(get_range(kMiB, 2s)), "unavailable");
 }
 

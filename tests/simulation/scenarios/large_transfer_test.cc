@@ -78,6 +78,8 @@ TEST_F(LargeTransfer, OneReplyHasAnObjectOfFourChunks) {
 }
 
 TEST_F(LargeTransfer, PutSendsItsChunksBeforeAnyReply) {
+  // This network has no transfer time, so only the chunks' handshake lets the marker arrive first.
+  ASSERT_TRUE(cluster.wait_for(start_put(kKiB)));
   FrameHold& replies = holds.hold_replies<MutateRequest>();
   const Future<Result<Version>> put = start_put(3 * kMiB);
   cluster.run_for(1s);

@@ -20,5 +20,17 @@ TEST(FrameBuilder, SharesLargeFieldsAndKeepsTheEncoding) {
   }
 }
 
+TEST(FrameBuilder, SharesThePiecesOfAChainThatIsDecodedWhole) {
+  const Bytes large = Bytes::from_string(std::string(kMiB, 'x'));
+  const ByteChain chain{{Bytes::copy_from("a"), large, large, Bytes::copy_from("b")}};
+  const Frame frame = build_frame(FrameKind::Reply, MessageType{1}, 1, chain);
+  EXPECT_EQ(std::ranges::count(frame.continuation, large.data(), &Bytes::data), 2);
+  std::string body(frame.body.view());
+  for (const Bytes& part : frame.continuation) body += part.view();
+  const ByteChain decoded = decode<ByteChain>(body).value();
+  ASSERT_EQ(decoded.pieces.size(), 1);
+  EXPECT_TRUE(decoded.pieces.front().view() == "a" + std::string(2 * kMiB, 'x') + "b");
+}
+
 }  // namespace
 }  // namespace reckon
