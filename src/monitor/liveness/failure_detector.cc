@@ -73,7 +73,9 @@ void FailureDetector::record_heartbeat(NodeId id, Heartbeat heartbeat) {
 }
 
 void FailureDetector::record_exit(NodeId id) {
-  get_observation(id).process_fault = DownReason::ProcessExited;
+  Observation& observation = get_observation(id);
+  if (!observation.process_fault) observation.exit_time = now_;
+  observation.process_fault = DownReason::ProcessExited;
 }
 
 void FailureDetector::ignore_reports(NodeId id, Duration duration) {
@@ -94,6 +96,7 @@ std::optional<DownReason> FailureDetector::get_suspicion(NodeId id) const {
 std::vector<std::pair<NodeId, DownReason>> FailureDetector::list_suspicions() const {
   std::vector<std::pair<NodeId, DownReason>> suspicions;
   for (const auto& [id, observation] : observations_) {
+    if (observation.awaits_zone_heartbeat) continue;
     if (const auto reason = observation.get_suspicion()) suspicions.emplace_back(id, *reason);
   }
   return suspicions;
@@ -270,6 +273,7 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
     }
   }
   detect_silent_rack(map, options_.rack_timeout * timeout_factor);
+  detect_silent_zones(map);
   return is_overloaded;
 }
 
@@ -311,6 +315,68 @@ bool FailureDetector::is_rack_silent(const ClusterMap& map, std::string_view rac
     silent_hosts.insert(node.host);
   }
   return 2 * silent_count > node_count && silent_hosts.size() >= kMinSilentHostCount;
+}
+
+// Overload delays the heartbeats of every zone, so it does not extend this timeout.
+void FailureDetector::detect_silent_zones(const ClusterMap& map) {
+  const Duration timeout = get_zone_timeout();
+  struct Zone {
+    std::vector<Observation*> nodes;
+    size_t responsive_count = 0;
+    size_t silent_count = 0;
+    std::set<std::string_view> silent_hosts;
+  };
+  std::map<std::string_view, Zone> zones;
+  size_t node_count = 0;
+  size_t responsive_count = 0;
+  const auto get_silence = [this](const Observation& observation) {
+    return now_ - observation.heartbeat_time - observation.get_timeout_extension();
+  };
+  for (const NodeInfo& node : map.get_nodes()) {
+    Observation& observation = observations_.at(node.id);
+    observation.awaits_zone_heartbeat = false;
+    if (node.zone.empty() || !map.get_liveness(node.id).is_up) continue;
+    Zone& zone = zones[node.zone];
+    zone.nodes.push_back(&observation);
+    ++node_count;
+    if (observation.heartbeat && now_ - observation.heartbeat_time < timeout / 2) {
+      ++zone.responsive_count;
+      ++responsive_count;
+    } else if (get_silence(observation) > timeout) {
+      ++zone.silent_count;
+      zone.silent_hosts.insert(node.host);
+    }
+  }
+  for (const auto& [name, zone] : zones) {
+    if (3 * zone.silent_count > 2 * zone.nodes.size() &&
+        zone.silent_hosts.size() >= kMinSilentHostCount &&
+        3 * (responsive_count - zone.responsive_count) > 2 * (node_count - zone.nodes.size())) {
+      RECKON_COUNT_EVENT("monitor_silent_zone_detected");
+      for (Observation* const node : zone.nodes) {
+        // The last heartbeats of nodes that failed together are up to one interval apart.
+        if (!node->process_fault && get_silence(*node) > timeout / 2) node->record_timeout();
+      }
+    }
+    delay_exits_in_silent_zone(zone.nodes);
+  }
+}
+
+// The monitor that would report the other exits may have failed with the zone.
+void FailureDetector::delay_exits_in_silent_zone(std::span<Observation* const> zone_nodes) {
+  Duration last_exit_time{};
+  std::optional<Duration> last_heartbeat_time;
+  for (const Observation* const node : zone_nodes) {
+    if (node->process_fault == DownReason::ProcessExited) {
+      last_exit_time = std::max(last_exit_time, node->exit_time);
+    } else if (!node->process_fault) {
+      last_heartbeat_time = std::max(last_heartbeat_time.value_or(0s), node->heartbeat_time);
+    }
+  }
+  if (!last_heartbeat_time || *last_heartbeat_time > last_exit_time) return;
+  for (Observation* const node : zone_nodes) {
+    node->awaits_zone_heartbeat = node->process_fault == DownReason::ProcessExited &&
+                                  now_ <= node->exit_time + get_zone_timeout();
+  }
 }
 
 void FailureDetector::evaluate_reports(const ClusterMap& map, bool are_heartbeats_late) {

@@ -34,6 +34,8 @@ class FailureDetector {
 
   // Returns why the node should be, or was, marked down; or nothing if it seems healthy.
   std::optional<DownReason> get_suspicion(NodeId id) const;
+  // Omits a process that has exited while the rest of its zone may be failing too, because each of
+  // its pgs would get a substitute there.
   std::vector<std::pair<NodeId, DownReason>> list_suspicions() const;
   // Returns whether peers wait long for a node whose links work. From feature level 5 on, that is
   // no reason to mark it down.
@@ -54,6 +56,8 @@ class FailureDetector {
     Duration heartbeat_time{};
     // ProcessExited or HeartbeatTimeout. The next heartbeat clears it.
     std::optional<DownReason> process_fault;
+    Duration exit_time{};
+    bool awaits_zone_heartbeat = false;
     // Derived from reports, and kept while the node is down.
     std::optional<DownReason> reported_fault;
     bool is_reported_slow = false;
@@ -112,6 +116,12 @@ class FailureDetector {
   // Suspects the silent nodes of a rack in which most nodes have been silent for `timeout`.
   void detect_silent_rack(const ClusterMap& map, Duration timeout);
   bool is_rack_silent(const ClusterMap& map, std::string_view rack, Duration timeout) const;
+  // Suspects the silent nodes of a zone in which most are silent, while most other nodes are not.
+  void detect_silent_zones(const ClusterMap& map);
+  void delay_exits_in_silent_zone(std::span<Observation* const> zone_nodes);
+  Duration get_zone_timeout() const {
+    return (options_.rack_timeout + options_.heartbeat_timeout) / 2;
+  }
 
   void evaluate_reports(const ClusterMap& map, bool are_heartbeats_late);
   std::map<NodeId, FaultyNode> find_suspected_nodes(const ClusterMap& map) const;

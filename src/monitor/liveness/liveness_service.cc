@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "map/feature_level.h"
+#include "monitor/liveness/rack_replacement.h"
 #include "monitor/pg_records/pg_health.h"
 
 namespace reckon {
@@ -102,8 +103,9 @@ void LivenessService::admit_process(StateDraft& draft, NodeId id) {
   detector_.ignore_reports(id, options_.single_report_delay);
   if (is_holding_down(id)) return;
   const bool is_returning = !was_up && draft.get_node_record(id).last_down_event;
-  if (!is_returning || return_limiter_.admit_node(draft.get_map().find_node(id)->rack,
-                                                  context_.scheduler.get_time())) {
+  if (!is_returning ||
+      return_limiter_.admit_node(*context_.state.get_map(), *draft.get_map().find_node(id),
+                                 context_.scheduler.get_time())) {
     draft.mark_node_up(id);
   }
 }
@@ -137,8 +139,7 @@ Task<void> LivenessService::run_ticks() {
     detector_.set_monitor_missing(context_.replica.get_status().quorum.size() <
                                   context_.replica.get_members().size());
     detector_.advance_time(elapsed, map);
-    held_down_nodes_.clear();
-    for (const NodeInfo& node : map.get_nodes()) evaluate_return(map, node, elapsed);
+    mark_returned_nodes_up(map, elapsed);
     mark_suspects_down(map);
     evaluate_slow_nodes(map, elapsed);
     mark_candidates_slow(map);
@@ -146,7 +147,20 @@ Task<void> LivenessService::run_ticks() {
   }
 }
 
-void LivenessService::evaluate_return(const ClusterMap& map, const NodeInfo& node,
+void LivenessService::mark_returned_nodes_up(const ClusterMap& map, Duration elapsed) {
+  held_down_nodes_.clear();
+  std::set<NodeId> ready_nodes;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (evaluate_return(map, node, elapsed)) ready_nodes.insert(node.id);
+  }
+  for (const NodeId id :
+       return_limiter_.select_nodes(map, ready_nodes, context_.scheduler.get_time())) {
+    held_down_nodes_.erase(id);
+    mark_node_up(id, options_.single_report_delay);
+  }
+}
+
+bool LivenessService::evaluate_return(const ClusterMap& map, const NodeInfo& node,
                                       Duration elapsed) {
   NodeState& state = get_node_state(node.id);
   // An isolated node is not merely held down: it would stall its pgs even if one of them needs it.
@@ -159,19 +173,16 @@ void LivenessService::evaluate_return(const ClusterMap& map, const NodeInfo& nod
     if (detector_.is_isolated(node.id)) state.damper.record_isolation();
   }
   state.damper.advance_time(elapsed, can_serve && !is_degraded);
-  if (state.has_edit_in_flight) return;
+  if (state.has_edit_in_flight) return false;
 
   if (map.get_liveness(node.id).is_up) {
     state.down_duration = {};
   } else if (heartbeat != nullptr &&
              can_return(context_.state, node.id, heartbeat->applied_epoch)) {
-    if (can_serve && !is_holding_down(node.id) &&
-        return_limiter_.admit_node(node.rack, context_.scheduler.get_time())) {
-      mark_node_up(node.id, options_.single_report_delay);
-    } else {
-      held_down_nodes_.insert(node.id);
-    }
+    held_down_nodes_.insert(node.id);
+    return can_serve && !is_holding_down(node.id);
   }
+  return false;
 }
 
 void LivenessService::mark_suspects_down(const ClusterMap& map) {
@@ -252,17 +263,37 @@ void LivenessService::mark_absent_nodes_out(const ClusterMap& map, Duration elap
       absent_nodes_by_rack[node.rack].push_back(node.id);
     }
   }
+  std::erase_if(rack_down_durations_, [&](const auto& entry) {
+    return !absent_nodes_by_rack.contains(entry.first) || !is_rack_down(map, entry.first);
+  });
   for (const auto& [rack, absent_nodes] : absent_nodes_by_rack) {
-    if (is_rack_down(map, rack)) continue;
+    const bool is_whole_rack = is_rack_down(map, rack);
+    if (is_whole_rack && !evaluate_absent_rack(map, *map.find_node(absent_nodes[0]), elapsed)) {
+      continue;
+    }
     for (const NodeId id : absent_nodes) {
       NodeState& state = get_node_state(id);
-      state.down_duration += elapsed;
-      if (state.down_duration < options_.out_timeout || state.has_edit_in_flight) continue;
+      if (!is_whole_rack) {
+        state.down_duration += elapsed;
+        if (state.down_duration < options_.out_timeout) continue;
+      }
+      if (state.has_edit_in_flight) continue;
       RECKON_COUNT_EVENT("monitor_node_marked_out");
       spdlog::warn("marking node {} out: it has been down for longer than out_timeout", id);
       tasks_.spawn(commit_node_edit(id, [id](StateDraft& draft) { draft.mark_node_out(id); }));
     }
   }
+}
+
+bool LivenessService::evaluate_absent_rack(const ClusterMap& map, const NodeInfo& absent_node,
+                                           Duration elapsed) {
+  Duration& down_duration = rack_down_durations_[absent_node.rack];
+  down_duration += elapsed;
+  return down_duration / kRackOutTimeoutFactor >= options_.out_timeout &&
+         can_replace_rack(map, absent_node, [this](NodeId id) {
+           const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(id);
+           return heartbeat != nullptr ? &heartbeat->report.usage : nullptr;
+         });
 }
 
 Task<void> LivenessService::release_needed_nodes() {

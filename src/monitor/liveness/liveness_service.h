@@ -45,12 +45,16 @@ class LivenessService {
   bool is_holding_down(NodeId id);
 
   Task<void> run_ticks();
-  void evaluate_return(const ClusterMap& map, const NodeInfo& node, Duration elapsed);
+  void mark_returned_nodes_up(const ClusterMap& map, Duration elapsed);
+  // Returns whether the node is down and awaits only the ReturnLimiter.
+  bool evaluate_return(const ClusterMap& map, const NodeInfo& node, Duration elapsed);
   void mark_suspects_down(const ClusterMap& map);
   void evaluate_slow_nodes(const ClusterMap& map, Duration elapsed);
   void mark_candidates_slow(const ClusterMap& map);
   bool has_lease(const ClusterMap& map, NodeId id) const;
   void mark_absent_nodes_out(const ClusterMap& map, Duration elapsed);
+  // Returns whether the rack of `absent_node`, which has no node up, is to be marked out now.
+  bool evaluate_absent_rack(const ClusterMap& map, const NodeInfo& absent_node, Duration elapsed);
 
   // Ends the hold-down of nodes without which some pg cannot serve.
   Task<void> release_needed_nodes();
@@ -80,6 +84,8 @@ class LivenessService {
   MonotonicTime last_suspicion_time_;
   std::map<NodeId, NodeState> node_states_;
   std::set<NodeId> held_down_nodes_;
+  // By rack. Not replicated, so an election restarts it.
+  std::map<std::string, Duration, std::less<>> rack_down_durations_;
   TaskScope tasks_;
 };
 

@@ -403,11 +403,36 @@ TEST_F(LivenessTest, OutTimeoutContinuesAfterAnElection) {
   EXPECT_TRUE(get_map()->get_liveness(kNode).is_in);
 }
 
-TEST_F(LivenessTest, WholeRackIsNeverMarkedOut) {
+TEST_F(LivenessTest, WholeRackIsMarkedOutLaterAndOnlyIfTheOthersHaveTheSpace) {
+  const auto set_used_percent = [this](uint64_t percent) {
+    for (const uint32_t id : {1, 2, 4, 5}) {
+      get_node(NodeId{id}).report.usage = {.capacity_bytes = 100 * kMiB,
+                                           .used_bytes = percent * kMiB};
+    }
+  };
+  const auto count_nodes_in = [this] {
+    return get_map()->get_liveness(NodeId{0}).is_in + get_map()->get_liveness(NodeId{3}).is_in;
+  };
+  const Duration out_timeout = options_.failure_detector.out_timeout;
+  set_used_percent(50);
   kill_nodes_until_down({NodeId{0}, NodeId{3}});
-  simulation_.run_for(2 * options_.failure_detector.out_timeout);
-  EXPECT_TRUE(get_map()->get_liveness(NodeId{0}).is_in);
-  EXPECT_TRUE(get_map()->get_liveness(NodeId{3}).is_in);
+  simulation_.run_for(3 * out_timeout - 1s);
+  EXPECT_EQ(count_nodes_in(), 2);
+  set_used_percent(55);
+  simulation_.run_for(out_timeout);
+  EXPECT_EQ(count_nodes_in(), 2);
+
+  const Epoch epoch = get_map()->get_epoch();
+  set_used_percent(50);
+  wait_until([&] { return count_nodes_in() == 0; }, 1s);
+  EXPECT_EQ(get_map()->get_epoch().value, epoch.value + 1);
+}
+
+TEST_F(LivenessTest, RackIsNotMarkedOutIfTooFewHostsRemain) {
+  for (FakeNode* const node : nodes_) node->report.usage.capacity_bytes = kMiB;
+  kill_nodes_until_down({NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}});
+  simulation_.run_for(4 * options_.failure_detector.out_timeout);
+  for (const uint32_t id : {0, 1, 3, 4}) EXPECT_TRUE(get_map()->get_liveness(NodeId{id}).is_in);
 }
 
 TEST_F(LivenessTest, MaintenanceModeSuppressesOut) {

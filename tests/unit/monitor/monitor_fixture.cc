@@ -4,7 +4,8 @@
 
 namespace reckon {
 
-MonitorFixture::MonitorFixture(uint32_t node_count) : nodes_(node_count) {
+MonitorFixture::MonitorFixture(uint32_t node_count, bool has_zones)
+    : has_zones_(has_zones), nodes_(node_count) {
   options_.monitor_key = make_test_key(Role::Monitor);
   options_.failure_detector.out_timeout = 1min;
   for (uint32_t index = 0; index < kMonitorCount; ++index) {
@@ -30,7 +31,10 @@ MonitorFixture::MonitorFixture(uint32_t node_count) : nodes_(node_count) {
     node_machines_.push_back(&simulation_.add_machine(fmt::format("node{}", index)));
     restart_node(NodeId{index});
   }
-  RECKON_ASSERT(call_leader(CreatePoolRequest{.name = "default", .pg_count = 1}));
+  RECKON_ASSERT(call_leader(
+      CreatePoolRequest{.name = "default",
+                        .pg_count = 1,
+                        .failure_domain = has_zones ? FailureDomain::Zone : FailureDomain::Rack}));
   // The leader ignores reports about nodes that have just started.
   simulation_.run_for(2s);
 }
@@ -74,10 +78,11 @@ MapPointer MonitorFixture::get_map() {
 RegisterNodeRequest MonitorFixture::make_registration(NodeId id) {
   return {.node = {.id = id,
                    .address = get_machine(id).get_address(),
-                   .rack = fmt::format("rack{}", id.value % 3),
+                   .rack = fmt::format("rack{}", id.value % (has_zones_ ? 9 : 3)),
                    .host = get_machine(id).get_name(),
                    .weight = kUnitWeight,
-                   .store_id = StoreId{100 + id.value}},
+                   .store_id = StoreId{100 + id.value},
+                   .zone = has_zones_ ? fmt::format("zone{}", id.value % 3) : ""},
           .process_nonce = ++last_unique_number_};
 }
 

@@ -21,7 +21,8 @@ class MonitorFixture : public testing::Test {
   static constexpr uint32_t kNodeCount = 6;
   static constexpr PgId kPg{PoolId{1}, 0};
 
-  explicit MonitorFixture(uint32_t node_count = kNodeCount);
+  // With `has_zones`, the nodes are in nine racks instead, and node i is in zone i % 3.
+  explicit MonitorFixture(uint32_t node_count = kNodeCount, bool has_zones = false);
 
   void start_monitor(size_t index);
   void replace_leader();
@@ -58,6 +59,7 @@ class MonitorFixture : public testing::Test {
         .map([](const auto& reply) { return reply.body; });
   }
 
+  bool has_zones_;
   Simulation simulation_;
   MonitorOptions options_;
   std::vector<Address> monitor_addresses_;

@@ -16,6 +16,7 @@ struct FlapOptions {
   std::string fault = "pause";
   uint32_t node_count = 600;
   uint32_t rack_count = 15;
+  uint32_t zone_count = 0;
   uint32_t pg_count = 32768;
   size_t client_count = 4;
   double rate = 10'000;
@@ -47,6 +48,7 @@ struct FlapOptions {
 ClusterOptions make_cluster_options(const FlapOptions& flap) {
   ClusterOptions options{.node_count = flap.node_count,
                          .rack_count = flap.rack_count,
+                         .zone_count = flap.zone_count,
                          .pool = {.name = "default", .pg_count = flap.pg_count},
                          .is_damping_enabled = false,
                          .network = {.min_latency = flap.max_latency_us * 100ns,
@@ -54,6 +56,7 @@ ClusterOptions make_cluster_options(const FlapOptions& flap) {
                                      .stall_probability = flap.stall_probability},
                          .disk = {.max_latency = flap.max_sync_ms * 1ms},
                          .store = kLoadStoreOptions};
+  if (flap.zone_count > 0) options.pool.failure_domain = FailureDomain::Zone;
   options.node.pg.purge_interval = flap.purge_seconds * 1s;
   options.node.pg.idle_peering_interval = flap.idle_peering_ms * 1ms;
   if (flap.is_peering_lazy) options.node.pg.eager_peering_write_age = 0s;
@@ -77,9 +80,13 @@ std::vector<SimulatedServer*> select_faulty_servers(SimulatedCluster& cluster,
   if (fault == "election") return {cluster.find_leader()};
   if (fault != "pause" && fault != "kill") return {};
   std::vector<SimulatedServer*> servers;
+  SimulatedMonitor* const leader = cluster.find_leader();
+  const std::string zone = leader != nullptr ? leader->get_options().zone : "";
   for (SimulatedNode& node : cluster.get_nodes()) {
-    if (node.get_options().rack == "rack0") servers.push_back(&node);
+    const NodeOptions& options = node.get_options();
+    if (zone.empty() ? options.rack == "rack0" : options.zone == zone) servers.push_back(&node);
   }
+  if (!zone.empty()) servers.push_back(leader);
   return servers;
 }
 
@@ -193,6 +200,8 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::IsMember({"pause", "kill", "drain", "election", "slow", "moving-slow", "none"}));
   app.add_option("--nodes", flap.node_count)->check(CLI::Range(4, 1000));
   app.add_option("--racks", flap.rack_count)->check(CLI::Range(4, 1000));
+  app.add_option("--zones", flap.zone_count, "A pause or kill then hits the leader's whole zone")
+      ->check(CLI::Range(0, 5));
   app.add_option("--pgs", flap.pg_count)->check(CLI::PositiveNumber);
   app.add_option("--clients", flap.client_count)->check(CLI::PositiveNumber);
   app.add_option("--rate", flap.rate, "Operations per second")->check(CLI::PositiveNumber);
