@@ -47,7 +47,7 @@ without a fault, 67 ms with `--max-slow-percent 0`, and 24 ms with `--fault movi
   node looked recovered, its load made the next one slow, and the median rose from 7 to 28% with a fifth of the nodes marked. A slow node now needs four times
   the median, the limit shrinks near saturation, and no node replaces another there. One seed of `--separate --machine-nodes 4 --machine-cores 2 --nodes 60 --racks 15
   --pgs 1024 --clients 40 --slowdown 30 --steal 0.12 --steal-ms 10 --sync-ms 5 --warmup 10 --duration 40 --fault kill` gives the table below.
-  The correction has not run on virtual machines.
+  On virtual machines that correction [came too late](#bursts).
 
   | Read / write p99, ms | No flags | First version | Kept |
   |---|---|---|---|
@@ -62,6 +62,19 @@ without a fault, 67 ms with `--max-slow-percent 0`, and 24 ms with `--fault movi
   lateness is explained by stalls are omitted.
 - **"A queue on the link can set the flag too."** The rule was a link delay above 100 ms and twice the median, for 1 s, at less than the median work. In
   the closed loop of [SVC-4](bugs/SVC-4.md) it marked nodes 22 times where four were slow, and 160 calls still failed. It is not in the product.
+
+## Bursts
+
+On 150 virtual machines near saturation, the leader marked 75 to 145 nodes in the first 10 s of each load, at 20 to 40% stalls. The median was then 1 to 6%, and its
+moving mean lower still. Once settled, the median was 7 to 11% and the upper quartile 11 to 17%, so those nodes had been no outliers. They returned at two a second,
+and meanwhile a machine with 49 to 68% could not be marked.
+
+| Option | Result |
+|---|---|
+| Read steal from `/proc/stat` | Not built. It misses a noisy neighbor in the same kernel, and falls with the load as the stalls do. |
+| Limit by the machines' idle time | Not built. It stayed at 1.0 to 1.1 cores of four while the median latency doubled, so it says nothing near saturation. |
+| Limit the rate of marking | Not built. A moving set of slow nodes needs a tenth of the nodes within a second. |
+| Take the pressure from the upper quartile of the healthy nodes, without delay (kept) | [Two fifths fewer markings](where-the-time-goes.md#does-a-limit-that-follows-the-upper-quartile-stop-the-marking-in-bursts). Surplus nodes return faster in a large cluster, and are chosen by their stalls when they had load. |
 
 ## Costs
 

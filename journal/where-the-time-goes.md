@@ -144,5 +144,18 @@ not mark nodes during a burst such as a preload or a start-up.
 
 ### Does a limit that follows the upper quartile stop the marking in bursts?
 
-Open. It needs steal that depends on load, so it runs on 45 storage and 30 client machines, beside the previous policy and 0.4. The same
-runs should show why event loops wait for a core while one of four is idle.
+**It marks two fifths fewer nodes, and the medians are near those of 0.4.** That needs steal that depends on load, so three variants alternated on 45 storage and 30 client machines,
+at 300,000 operations a second for 22 s, with 9 to 13% steal. Latencies are in ms from second 10, and the first three columns are those of the median client machine.
+
+| Variant | Read p50 | Read p99 | Write p99 | Read p99 of all clients | Marked slow | Working nodes marked down |
+|---|---|---|---|---|---|---|
+| 0.4 | 5.2, 4.7, 5.6 | 42, 29, 35 | 332, 186, 311 | 67, 99, 95 | | 6, 6, 1 |
+| Moving mean of the median, 77e3505f | 7.3, 6.8, 5.9 | 42, 37, 32 | 188, 172, 141 | 152, 209, 44 | 33, 33, 31 | 0 |
+| [Upper quartile](slow-nodes.md#bursts), e1a97371 | 6.5, 5.4, 4.9 | 37, 32, 29 | 203, 166, 150 | 79, 934, 61 | 18, 23, 19 | 0 |
+| The same, each event loop pinned to a core | 5.8, 5.9 | 36, 40 | 274, 328 | 240, 44 | 31, 34 | 0 |
+
+The p99 of all clients follows the steal of the last client machines, which lost over two cores in each run above 200 ms.
+
+Event loops wait for a core twice as long as they run, although one core of four is idle. The guess was that the kernel wakes them on a busy core.
+Pinning cut that wait by a fifth, and raised the write p99. The tunnel's two processes take 1.1 cores at a higher priority than the nodes, so
+they preempt the loops wherever those run.
