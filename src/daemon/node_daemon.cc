@@ -96,6 +96,43 @@ void add_store_metrics(MetricSet& metrics, const Store& store) {
                     statistics.corrupt_object_count);
 }
 
+void add_shard_metrics(MetricSet& metrics, const PgHost& pg_host) {
+  ShardSetContents stored;
+  for (const auto& [set, contents] : pg_host.get_context().store.get_shards().list_contents()) {
+    stored.digest += contents.digest;
+    stored.size_bytes += contents.size_bytes;
+    stored.corrupt_count += contents.corrupt_count;
+  }
+  metrics.add_gauge("reckon_store_shards", "Stored shards.", stored.digest.version_count);
+  metrics.add_gauge("reckon_store_shard_bytes", "Data in the stored shards.", stored.size_bytes);
+  metrics.add_gauge("reckon_store_corrupt_shards", "Corrupt shards that await repair.",
+                    stored.corrupt_count);
+
+  const ShardServiceStatistics& served = pg_host.get_shard_service().get_statistics();
+  for (const auto& [operation, count] : {std::pair{"read", served.read_count},
+                                         {"write", served.write_count},
+                                         {"erase", served.erasure_count}}) {
+    metrics.add_counter("reckon_node_shard_operations_total", "Operations on this node's shards.",
+                        count, {{"operation", operation}});
+  }
+  for (const auto& [operation, size_bytes] :
+       {std::pair{"read", served.read_bytes}, {"write", served.written_bytes}}) {
+    metrics.add_counter("reckon_node_shard_bytes_total", "Data in those operations.", size_bytes,
+                        {{"operation", operation}});
+  }
+
+  const CodedReader& reader = pg_host.get_coded_reader();
+  const CodedReadStatistics& reads = reader.get_statistics();
+  for (const auto& [result, count] : {std::pair{"cached", reads.cache_hit_count},
+                                      {"decoded", reads.decoded_count},
+                                      {"failed", reads.failed_count}}) {
+    metrics.add_counter("reckon_node_coded_reads_total", "Reads of erasure-coded content.", count,
+                        {{"result", result}});
+  }
+  metrics.add_gauge("reckon_node_decoded_cache_bytes", "Content in the cache of decoded records.",
+                    reader.get_cached_bytes());
+}
+
 void add_node_metrics(MetricSet& metrics, const StorageNode& node, bool is_serving) {
   metrics.add_gauge("reckon_node_serving", "1 if the node is up and its disk responds.",
                     is_serving);
@@ -108,6 +145,7 @@ void add_node_metrics(MetricSet& metrics, const StorageNode& node, bool is_servi
                       pg_host->count_assigned_pgs());
     metrics.add_gauge("reckon_node_peering_pgs", "Placement groups that this primary is peering.",
                       pg_host->count_peering_pgs());
+    add_shard_metrics(metrics, *pg_host);
   }
   add_client_metrics(metrics, node.get_client_statistics());
   add_datagram_metrics(metrics, node.get_datagram_statistics());

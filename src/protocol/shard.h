@@ -111,6 +111,12 @@ struct ShardSetContents {
   friend bool operator==(const ShardSetContents&, const ShardSetContents&) = default;
 };
 
+// Returns an upper bound of the size of `data` in the record that `info` describes.
+inline uint64_t get_max_data_size(const ObjectInfo& info) {
+  constexpr uint64_t kMaxLocatorSize = 64 + 10 * kMaxSlotCount;
+  return info.is_coded() ? kMaxLocatorSize : std::min(info.size_bytes, kMaxInlineSize);
+}
+
 // Returns the header of the shard in `slot`. `record` is the replicated record or its locator.
 ShardHeader make_shard_header(const StoredObject& record, Locator locator, SlotIndex slot);
 

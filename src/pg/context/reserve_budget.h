@@ -10,7 +10,7 @@ namespace reckon {
 // compaction needs.
 inline bool has_room_for_replacement(const Store& store, const ObjectInfo& info) {
   const StoreUsage usage = store.get_usage();
-  const uint64_t required_bytes = usage.used_bytes / 16 + std::min(info.size_bytes, kMaxInlineSize);
+  const uint64_t required_bytes = usage.used_bytes / 16 + get_max_data_size(info);
   return !usage.is_full || usage.capacity_bytes - usage.used_bytes >= required_bytes;
 }
 

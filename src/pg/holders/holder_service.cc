@@ -38,7 +38,7 @@ Task<std::vector<PageRead>> start_page_reads(Store& store, PgId pg, SequenceRang
         remainder.through = indexed.info.sequence;
         break;
       }
-      page_bytes += kObjectOverheadBytes + std::min(indexed.info.size_bytes, kMaxInlineSize);
+      page_bytes += kObjectOverheadBytes + get_max_data_size(indexed.info);
       const PageRead& read = reads.emplace_back(std::move(indexed));
       store.read_object(pg, read.indexed.key, {}, read.object.get_callback());
     }

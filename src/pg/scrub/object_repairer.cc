@@ -16,7 +16,7 @@ constexpr uint64_t kRepairReserveDivisor = 8;
 
 // Includes the padding of a batch.
 uint64_t estimate_repair_bytes(const ObjectInfo& info) {
-  return 4 * kKiB + std::min(info.size_bytes, kMaxInlineSize);
+  return 4 * kKiB + get_max_data_size(info);
 }
 
 }  // namespace

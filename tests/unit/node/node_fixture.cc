@@ -67,6 +67,14 @@ void NodeFixture::start_monitor(const std::string& name) {
   });
   add_leader_handler<ReadPgRecordRequest>(
       messenger, [this](const auto& request) { return *records_.find_record(request.pg); });
+  add_leader_handler<ReadSlotTablesRequest>(messenger, [this](const auto& request) {
+    ReadSlotTablesRequest::Reply tables;
+    for (const auto& [pg, version] : request.known_versions) {
+      const auto table = slot_tables_.find(pg);
+      if (table != slot_tables_.end() && table->second.version != version) tables.insert(*table);
+    }
+    return tables;
+  });
   add_leader_handler<ActivatePgRequest>(messenger, [this](const auto& request) {
     records_.activate_pg(request, *history_.get_map());
     return *records_.find_record(request.pg);

@@ -45,6 +45,7 @@ class NodeFixture : public testing::Test {
   // The state of the monitors. It precedes the simulation, whose processes refer to it.
   MapHistory history_;
   PgRecordTable records_;
+  std::map<PgId, SlotTable> slot_tables_;
   AccessKeySet keys_;
   CommitStamp commit_stamp_;
   ClusterTime cluster_time_{ClusterTime::duration(1000)};
