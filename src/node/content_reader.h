@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/admission_counter.h"
+#include "common/admission_counter.h"
 #include "pg/host/pg_host.h"
 #include "protocol/large_object.h"
 
