@@ -14,6 +14,7 @@ class ShardNodeFixture : public NodeFixture {
   static constexpr StoreId kOtherStoreId{12345};
 
   void start_holder() {
+    keys_.keys.push_back(make_test_key(Role::Monitor));
     start_node_and_wait_for_lease();
     restart_client(make_test_key(Role::Node));
     const Slot slot{{{kNodeId, store_->get_store_id()}}, /*is_complete=*/true};
