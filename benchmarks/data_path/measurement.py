@@ -57,8 +57,10 @@ def read_stolen_cpu_us() -> float:
 
 
 def read_disk_counters(directory: Path) -> Row:
-    """Covers the whole device that holds `directory`."""
+    """Covers the whole device that holds `directory`. A file system in memory has no counters."""
     device = directory.stat().st_dev
+    if os.major(device) == 0:
+        return {}
     text = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text()
     fields = list(map(int, text.split()))
     return {

@@ -22,6 +22,7 @@ constexpr int kListenBacklog = 4096;
 // Replaces a longer retransmission timeout as the sign of packet loss. A handshake that spans a
 // partition gives TCP a round-trip sample of seconds, and so a timeout of 15 s or more.
 constexpr Duration kMaxAcknowledgementDelay = 1s;
+constexpr int kInitialReceiveWindowSize = kMiB;
 
 bool set_option(const FileDescriptor& socket, int level, int name, int value) {
   return ::setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
@@ -61,6 +62,14 @@ bool limit_syn_ack_retransmissions(const FileDescriptor& listener) {
   return set_option(listener, IPPROTO_TCP, TCP_SYNCNT, 1);
 }
 
+// The default window of 64 KiB is one or a few jumbo segments, and takes more round trips to grow
+// than the congestion window. Linux enlarges the receive buffer for a low watermark and never
+// shrinks it, whereas SO_RCVBUF would end its automatic growth. See journal/round-trips.md.
+bool enlarge_receive_window(const FileDescriptor& socket) {
+  return set_option(socket, SOL_SOCKET, SO_RCVLOWAT, kInitialReceiveWindowSize) &&
+         set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+}
+
 Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_timeout) {
   FileDescriptor socket(
       ::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -69,7 +78,7 @@ Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_
       set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds) &&
       set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds) &&
       set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1) &&
-      set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1)) {
+      set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1) && enlarge_receive_window(socket)) {
     return socket;
   }
   return make_socket_error(errno);
