@@ -98,6 +98,9 @@ Json make_pg_summary_json(const PgSummary& summary) {
     json[std::string(get_pg_state_name(state))] = summary.get_count(state);
   }
   json["min_copy_count"] = summary.min_copy_count ? Json(*summary.min_copy_count) : Json();
+  json["min_spare_shard_count"] =
+      summary.min_spare_slot_count ? Json(*summary.min_spare_slot_count) : Json();
+  json["misplaced"] = summary.misplaced_pg_count;
   json["needed_nodes"] = make_id_array(summary.needed_nodes);
   return json;
 }

@@ -36,6 +36,7 @@ Json make_status_json(const NodeListing& listing, NodeId id) {
   json["drained"] = status.is_drained;
   json["held_down"] = status.is_held_down;
   json["pg_count"] = status.held_pg_count;
+  json["shard_set_count"] = status.shard_set_count;
   json["peering_pg_count"] = status.report.peering_pgs.size();
   json["applied_epoch"] = status.applied_epoch.value;
   json["usage"] = status.applied_epoch == Epoch{} ? Json() : make_usage_json(status.report.usage);
@@ -103,6 +104,9 @@ void print_node_details(const NodeListing& listing, NodeId id) {
       {"boot id", fmt::to_string(listing.map->get_liveness(id).boot_id.value)},
       {"pgs", fmt::format("{} held, {} peering as primary", status.held_pg_count,
                           report.peering_pgs.size())}};
+  if (status.shard_set_count > 0) {
+    rows.push_back({"shard sets", fmt::format("{} of those held", status.shard_set_count)});
+  }
   if (status.applied_epoch != Epoch{}) {
     rows.push_back(
         {"epoch", fmt::format("{} of {}", status.applied_epoch, listing.map->get_epoch())});
@@ -182,8 +186,8 @@ Result<void> check_stop_preview(const NodeListing& listing, const PgSummary& pgs
                       pgs.get_count(PgState::Blocked), pgs.get_count(PgState::ReadOnly), cause);
   }
   if (!pgs.needed_nodes.empty()) {
-    return make_error(ErrorCode::Unsafe, "stopping {} would leave one copy of some data{}", nodes,
-                      cause);
+    return make_error(ErrorCode::Unsafe, "stopping {} would leave {} of some data{}", nodes,
+                      pgs.min_spare_slot_count == 0 ? "no spare shard" : "one copy", cause);
   }
   return {};
 }
@@ -202,8 +206,11 @@ Result<void> run_node_ok_to_stop(AdminConnection& admin, const NodeReportArgumen
   } else if (!pgs->min_copy_count) {
     fmt::print("{} can stop: no pg is affected\n", nodes);
   } else if (is_safe) {
-    fmt::print("{} can stop: all {} affected pgs keep serving; fewest copies left: {}\n", nodes,
-               pgs->get_total_count(), *pgs->min_copy_count);
+    fmt::print("{} can stop: all {} affected pgs keep serving; fewest copies left: {}{}\n", nodes,
+               pgs->get_total_count(), *pgs->min_copy_count,
+               pgs->min_spare_slot_count
+                   ? fmt::format("; fewest spare shards: {}", *pgs->min_spare_slot_count)
+                   : "");
   }
   return result;
 }
@@ -220,7 +227,8 @@ void add_node_report_commands(Command root) {
               run_node_list);
   add_command("show", "Show a node in detail", "reckon node show 17", run_node_show);
   add_command("ok-to-stop",
-              "Succeed only if every pg keeps serving, and two copies, without these nodes",
+              "Succeed only if every pg keeps serving, and two copies or a spare shard, without "
+              "these nodes",
               "reckon node ok-to-stop --rack rack2\nreckon node ok-to-stop --zone zone1",
               run_node_ok_to_stop);
 }

@@ -124,17 +124,26 @@ Result<void> run_pool_list(AdminConnection& admin, const AdminArguments& argumen
   const std::map<PoolId, PoolUsage> usage_by_pool = fetch_pool_usage(admin, **map);
   Json pools = make_pool_array(**map);
   std::vector<TableRow> rows = make_pool_table((*map)->get_pools());
+  const bool has_coded_pool = std::ranges::any_of(
+      (*map)->get_pools(), [](const PoolInfo& pool) { return pool.coding.has_value(); });
   rows[0].insert(rows[0].end(), {"OBJECTS", "SIZE", "UPLOADS"});
+  if (has_coded_pool) rows[0].insert(rows[0].end(), {"CODED", "TO ENCODE", "STORED"});
   for (size_t index = 0; index < pools.size(); ++index) {
-    const auto usage = usage_by_pool.find((*map)->get_pools()[index].id);
-    const bool is_known = usage != usage_by_pool.end();
-    pools[index]["object_count"] = is_known ? Json(usage->second.objects.object_count) : Json();
-    pools[index]["size_bytes"] = is_known ? Json(usage->second.objects.size_bytes) : Json();
-    pools[index]["upload_bytes"] = is_known ? Json(usage->second.upload_bytes) : Json();
-    rows[index + 1].push_back(is_known ? fmt::to_string(usage->second.objects.object_count) : "-");
-    rows[index + 1].push_back(is_known ? format_approximate_size(usage->second.objects.size_bytes)
-                                       : "-");
-    rows[index + 1].push_back(is_known ? format_approximate_size(usage->second.upload_bytes) : "-");
+    const PoolInfo& pool = (*map)->get_pools()[index];
+    const bool is_known = usage_by_pool.contains(pool.id);
+    const PoolUsage usage = is_known ? usage_by_pool.at(pool.id) : PoolUsage();
+    TableRow& row = rows[index + 1];
+    pools[index]["object_count"] = is_known ? Json(usage.objects.object_count) : Json();
+    row.push_back(is_known ? fmt::to_string(usage.objects.object_count) : "-");
+    const auto add_size = [&](const char* name, uint64_t size_bytes, bool has_column) {
+      pools[index][name] = is_known ? Json(size_bytes) : Json();
+      if (has_column) row.push_back(is_known ? format_approximate_size(size_bytes) : "-");
+    };
+    add_size("size_bytes", usage.objects.size_bytes, true);
+    add_size("upload_bytes", usage.upload_bytes, true);
+    add_size("coded_bytes", usage.coded_bytes, has_coded_pool);
+    add_size("pending_encode_bytes", usage.pending_encode_bytes, has_coded_pool);
+    add_size("stored_bytes", usage.compute_stored_bytes(pool), has_coded_pool);
   }
   if (arguments.prints_json) {
     print_json(pools);

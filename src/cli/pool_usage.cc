@@ -6,9 +6,18 @@
 
 namespace reckon {
 
+uint64_t PoolUsage::compute_stored_bytes(const PoolInfo& pool) const {
+  const uint64_t content_bytes = std::max(objects.size_bytes + upload_bytes, coded_bytes);
+  const uint64_t replicated_bytes = (content_bytes - coded_bytes) * pool.replica_count;
+  if (!pool.coding) return replicated_bytes;
+  const ErasureProfile profile = pool.coding->profile;
+  return replicated_bytes + coded_bytes * profile.get_slot_count() / profile.data_count;
+}
+
 std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map) {
   const auto replies = admin.call_up_nodes(map, ListReplicaUsageRequest{});
   std::map<PgId, ReplicaUsage> best_replicas;
+  std::map<PgId, ReplicaUsage> coding_reports;
   std::set<PgId> complete_pgs;
   std::map<PgId, Sequence> watermarks;
   for (const auto& [node_id, reply] : replies) {
@@ -17,6 +26,7 @@ std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const Clust
       if (!replica.may_be_incomplete) complete_pgs.insert(pg);
       watermarks[pg] = std::max(watermarks[pg], replica.committed);
       if (replica.claimed_count > best_replicas[pg].claimed_count) best_replicas[pg] = replica;
+      if (replica.coded_bytes + replica.pending_encode_bytes > 0) coding_reports[pg] = replica;
     }
   }
 
@@ -40,6 +50,8 @@ std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const Clust
       }
       usage_by_pool[pool.id].objects += best_replicas[pg].usage;
       usage_by_pool[pool.id].upload_bytes += best_replicas[pg].upload_bytes;
+      usage_by_pool[pool.id].coded_bytes += coding_reports[pg].coded_bytes;
+      usage_by_pool[pool.id].pending_encode_bytes += coding_reports[pg].pending_encode_bytes;
     }
   }
   return usage_by_pool;

@@ -9,6 +9,12 @@ struct PoolUsage {
   ObjectUsage objects;
   // See PgContents.
   uint64_t upload_bytes = 0;
+  // See ReplicaUsage.
+  uint64_t coded_bytes = 0;
+  uint64_t pending_encode_bytes = 0;
+
+  // Returns the size of all replicas and shards of the content, without headers or garbage.
+  uint64_t compute_stored_bytes(const PoolInfo& pool) const;
 };
 
 // Asks the nodes that are up, and counts each pg by the most complete replica among their replies.

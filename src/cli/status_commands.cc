@@ -140,6 +140,9 @@ void print_report(const StatusReport& report) {
   if (status.health != Health::Ok && status.pgs.min_copy_count) {
     rows.push_back({"fewest copies", fmt::to_string(*status.pgs.min_copy_count)});
   }
+  if (status.health != Health::Ok && status.pgs.min_spare_slot_count) {
+    rows.push_back({"fewest spare shards", fmt::to_string(*status.pgs.min_spare_slot_count)});
+  }
   if (status.settings.is_in_maintenance) rows.push_back({"maintenance", "on"});
   if (!status.settings.is_damping_enabled) rows.push_back({"damping", "off"});
   print_table(rows);

@@ -36,6 +36,12 @@ void add_pg_metrics(MetricSet& metrics, const PgSummary& pgs) {
   metrics.add_gauge("reckon_cluster_unavailable_pgs",
                     "Placement groups that do not serve every operation.",
                     pgs.get_unavailable_count());
+  metrics.add_gauge("reckon_cluster_has_spare_shards",
+                    "1 if all erasure-coded data has more than k shards on nodes that are up.",
+                    pgs.min_spare_slot_count.value_or(1) > 0);
+  metrics.add_gauge("reckon_cluster_misplaced_pgs",
+                    "Placement groups with too many shards on one host, rack or zone.",
+                    pgs.misplaced_pg_count);
   if (pgs.min_copy_count) {
     metrics.add_gauge("reckon_cluster_fewest_copies",
                       "The fewest copies of any data on nodes that are up.", *pgs.min_copy_count);

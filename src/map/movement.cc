@@ -6,6 +6,7 @@
 #include <set>
 
 #include "map/placement.h"
+#include "map/slot_placer.h"
 
 namespace reckon {
 namespace {
@@ -21,6 +22,37 @@ size_t count_eligible_hosts(const ClusterMap& map, Eligibility eligibility) {
   return hosts.size();
 }
 
+void add_movement(MovementEstimate& estimate, std::span<const NodeId> old_ids,
+                  std::span<const NodeId> new_ids) {
+  estimate.replica_count += new_ids.size();
+  for (const NodeId id : new_ids) {
+    NodeMovement& node = estimate.nodes[id];
+    ++node.count_after;
+    if (absl::c_linear_search(old_ids, id)) continue;
+    ++node.received_count;
+    ++estimate.moved_replica_count;
+  }
+}
+
+SlotPlacer make_slot_placer(const ClusterMap& map, const PoolInfo& pool) {
+  return {map, pool.failure_domain, pool.coding->profile};
+}
+
+Result<void> check_slot_target_count(const ClusterMap& before, const ClusterMap& after,
+                                     const PoolInfo& pool) {
+  const SlotPlacer placer = make_slot_placer(after, pool);
+  const Result<void> fits = placer.check_profile_fits();
+  // Every pg has the same number of targets.
+  const PgId pg = get_pg_at(pool, 0);
+  if (fits || placer.compute_targets(pg).size() >=
+                  make_slot_placer(before, pool).compute_targets(pg).size()) {
+    return {};
+  }
+  return make_error(ErrorCode::Unsafe,
+                    "pool {:?} could not place all its shards: {}; add nodes first", pool.name,
+                    fits.error().message);
+}
+
 }  // namespace
 
 MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& after) {
@@ -28,17 +60,15 @@ MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& a
   for (const PoolInfo& pool : after.get_pools()) {
     if (before.find_pool(pool.id) == nullptr) continue;
     for (const PgId pg : list_pg_ids(pool)) {
-      const ReplicaSet old_members = compute_target_set(before, pg);
       const ReplicaSet new_members = compute_target_set(after, pg);
-      estimate.replica_count += new_members.size();
       if (new_members.size() < pool.replica_count) ++estimate.undersized_pg_count;
-      for (const NodeId id : new_members) {
-        NodeMovement& node = estimate.nodes[id];
-        ++node.count_after;
-        if (absl::c_linear_search(old_members, id)) continue;
-        ++node.received_count;
-        ++estimate.moved_replica_count;
-      }
+      add_movement(estimate, compute_target_set(before, pg), new_members);
+    }
+    if (!pool.coding) continue;
+    const SlotPlacer old_placer = make_slot_placer(before, pool);
+    const SlotPlacer new_placer = make_slot_placer(after, pool);
+    for (const PgId pg : list_pg_ids(pool)) {
+      add_movement(estimate, old_placer.compute_targets(pg), new_placer.compute_targets(pg));
     }
   }
   return estimate;
@@ -54,6 +84,10 @@ Result<void> check_host_count(const ClusterMap& before, const ClusterMap& after)
           ErrorCode::Unsafe, "pool {:?} would have fewer hosts than replicas; {} first", pool.name,
           eligibility == Eligibility::In ? "add nodes" : "start the nodes that are down");
     }
+  }
+  for (const PoolInfo& pool : after.get_pools()) {
+    if (!pool.coding || pool.phase == PoolPhase::Fencing) continue;
+    RECKON_RETURN_IF_ERROR(check_slot_target_count(before, after, pool));
   }
   return {};
 }

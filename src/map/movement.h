@@ -6,7 +6,7 @@
 
 namespace reckon {
 
-// Counts of pg replicas on one node.
+// Counts of pg replicas on one node. Here a shard set counts as a replica.
 struct NodeMovement {
   uint64_t count_after = 0;
   uint64_t received_count = 0;
@@ -21,11 +21,11 @@ struct MovementEstimate {
   std::map<NodeId, NodeMovement> nodes;
 };
 
-// Compares the target sets of every pg that is in both maps.
+// Compares the target sets and the slot targets of every pg that is in both maps.
 MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& after);
 
 // Fails with Unsafe if the hosts that are in, or those that are also up, decrease to fewer than a
-// pool's replicas.
+// pool's replicas, or if the slots that a coded pool can fill decrease to fewer than k+m.
 Result<void> check_host_count(const ClusterMap& before, const ClusterMap& after);
 
 // Returns a hash of the nodes that are in and of their weights, which is never 0.

@@ -33,7 +33,8 @@ ReplicaSummary summarize_replica(Store& store, PgId pg, bool may_block) {
                          .purge_floor = state.purge_floor,
                          .truncated_through = state.truncated_through,
                          .former_ends = state.former_ends,
-                         .corrupt_versions = list_corrupt_versions(store, pg, may_block)};
+                         .corrupt_versions = list_corrupt_versions(store, pg, may_block),
+                         .locator_count = store.get_contents(pg).locator_digest.version_count};
   for (const auto& [id, stage] : state.stages) {
     summary.stages.push_back(
         {id, stage.predecessor, {stage.committed, stage.get_end()}, stage.former_ends});
@@ -54,6 +55,25 @@ std::vector<ReplicaSummary> summarize_replicas(Store& store, std::span<const PgI
     if (has_unlisted_keys) summary.corrupt_versions = summary.claims;
   }
   return summaries;
+}
+
+Task<std::optional<ErasureProfile>> read_profile(ShardStore& shards, PgId set) {
+  constexpr size_t kMaxScannedShardCount = 16;
+  const ShardScan scan = co_await shards.scan_shards(set, 0, kMaxScannedShardCount);
+  for (const IndexedShard& row : scan.shards) {
+    const Result<Shard> shard = co_await shards.read_shard(set, row.id);
+    if (shard) co_return shard->header.locator.profile;
+  }
+  co_return std::nullopt;
+}
+
+Task<void> add_shard_sets(ShardStore& shards, InventoryPage& page) {
+  for (const PgId set : shards.list_sets()) {
+    const ShardSetContents contents = co_await shards.fetch_contents(set);
+    page.shard_counts[set] = contents.digest.version_count - contents.corrupt_count;
+    if (page.profiles.contains(set.pool)) continue;
+    if (const auto profile = co_await read_profile(shards, set)) page.profiles[set.pool] = *profile;
+  }
 }
 
 }  // namespace
@@ -135,6 +155,7 @@ Task<Result<void>> StoreReporter::exchange_reports(Address address) {
       co_await sync;
       Result<InventoryPage> page = make_page(*reply->next_index);
       RECKON_CO_RETURN_IF_ERROR(page);
+      if (page->first_index == 0) co_await add_shard_sets(store_.get_shards(), *page);
       report.page = std::move(*page);
     } else if (reply->fence && *reply->fence != report.highest_commit) {
       RECKON_CO_RETURN_IF_ERROR(co_await persist_fence(*reply->fence));

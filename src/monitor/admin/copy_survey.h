@@ -10,21 +10,25 @@ namespace reckon {
 struct CopySurvey {
   // In effect when the survey began.
   MapPointer map;
-  // The record of each pg that has a holder on a selected node. The other holders that are up in
-  // `map` keep only their intact ranges. One that is silent, or a member without its whole log, is
-  // removed.
+  // The record of each pg that has a replica or a shard set on a selected node. The other holders
+  // that are up in `map` keep only their intact ranges. One that is silent, or a member without its
+  // whole log, is removed.
   std::map<PgId, PgRecord> records;
+  // The table of each pg that has a shard set on a selected node. A slot stays complete only if the
+  // primary has found it intact.
+  std::map<PgId, SlotTable> slot_tables;
   // The nodes whose holders were reduced or removed.
   std::set<NodeId> unverified_nodes;
-  // The nodes that were asked.
+  // The other nodes that were asked, or whose shards count.
   std::set<NodeId> asked_nodes;
 };
 
 // A holder on `node_ids` may also be a former store, which can be in the node's quarantine.
 Task<CopySurvey> survey_copies(const MonitorContext& context, std::set<NodeId> node_ids);
 
-// Calls `visit` for each of `survey.records`, and yields often.
-Task<void> visit_surveyed_records(const MonitorContext& context, const CopySurvey& survey,
-                                  std::function<void(PgId, const PgRecord&)> visit);
+// Calls `visit` for each of `survey.records`, with its surveyed table or null, and yields often.
+Task<void> visit_surveyed_records(
+    const MonitorContext& context, const CopySurvey& survey,
+    std::function<void(PgId, const PgRecord&, const SlotTable*)> visit);
 
 }  // namespace reckon

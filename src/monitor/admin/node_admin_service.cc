@@ -184,17 +184,23 @@ Task<Result<NodeAdminService::NodeStates>> NodeAdminService::check_stored_data(
   const ClusterMap& map = *survey.map;
   // A node that is up in `map` would count as a copy of its own data.
   RECKON_CO_RETURN_IF_ERROR(check_node_states(MapEditor(survey.map), request));
-  co_await visit_surveyed_records(context_, survey, [&](PgId pg, const PgRecord& record) {
-    for (const Holder& holder : record.holders) {
-      if (!request.node_ids.contains(holder.node_id) || !map.find_node(holder.node_id)) continue;
-      if (is_removal && !is_store_lost(map, holder.node_id, holder.store_id)) {
-        undrained_nodes.insert(holder.node_id);
-      } else if (map.find_pool(pg.pool)->phase != PoolPhase::Fencing &&
-                 holds_unreachable_data(map, record, holder)) {
-        sole_holders.insert(holder.node_id);
-      }
+  const auto check_holder = [&](PgId pg, const auto& holder, const auto& is_needed) {
+    if (!request.node_ids.contains(holder.node_id) || !map.find_node(holder.node_id)) return;
+    if (is_removal && !is_store_lost(map, holder.node_id, holder.store_id)) {
+      undrained_nodes.insert(holder.node_id);
+    } else if (map.find_pool(pg.pool)->phase != PoolPhase::Fencing && is_needed()) {
+      sole_holders.insert(holder.node_id);
     }
-  });
+  };
+  co_await visit_surveyed_records(
+      context_, survey, [&](PgId pg, const PgRecord& record, const SlotTable* table) {
+        for (const Holder& holder : record.holders) {
+          check_holder(pg, holder, [&] { return holds_unreachable_data(map, record, holder); });
+        }
+        for (const SlotHolder& holder : list_slot_holders(table)) {
+          check_holder(pg, holder, [&] { return has_unreachable_shards(map, record, *table); });
+        }
+      });
 
   if (!sole_holders.empty() && !request.accepts_data_loss) {
     co_return make_error(

@@ -2,6 +2,7 @@
 
 #include "map/placement.h"
 #include "map/placement_warnings.h"
+#include "map/slot_placer.h"
 #include "monitor/admin/copy_survey.h"
 #include "monitor/admin/zone_warnings.h"
 #include "monitor/state/suspended_access.h"
@@ -37,6 +38,28 @@ std::vector<std::string> list_pg_warnings(const PgSummary& summary) {
                              examples->second.size() < count ? ", ..." : "");
     }
     warnings.insert(warnings.begin(), std::move(warning));
+  }
+  if (summary.min_spare_slot_count.value_or(1) <= 0) {
+    warnings.emplace_back("some erasure-coded data may have no spare shard on nodes that are up");
+  }
+  if (summary.misplaced_pg_count > 0) {
+    warnings.push_back(
+        fmt::format("the shards of {} pgs may not survive the loss of one host, rack or zone until "
+                    "they have moved",
+                    summary.misplaced_pg_count));
+  }
+  return warnings;
+}
+
+std::vector<std::string> list_coding_warnings(const ClusterMap& map) {
+  std::vector<std::string> warnings;
+  for (const PoolInfo& pool : map.get_pools()) {
+    if (!pool.coding || pool.phase == PoolPhase::Fencing) continue;
+    const Result<void> fits =
+        SlotPlacer(map, pool.failure_domain, pool.coding->profile).check_profile_fits();
+    if (fits) continue;
+    warnings.push_back(fmt::format("pool {:?} cannot place all its shards: {}; add nodes",
+                                   pool.name, fits.error().message));
   }
   return warnings;
 }
@@ -228,6 +251,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
                     std::back_inserter(status.warnings));
   std::ranges::copy(list_placement_warnings(*map, Eligibility::UpAndIn),
                     std::back_inserter(status.warnings));
+  std::ranges::copy(list_coding_warnings(*map), std::back_inserter(status.warnings));
   if (status.pgs.get_unavailable_count() == 0) {
     status.health = status.warnings.empty() ? Health::Ok : Health::Degraded;
   }
@@ -254,14 +278,24 @@ Task<Result<ListNodesRequest::Reply>> StatusService::list_nodes(MonotonicTime ar
   co_await wait_for_reports(arrival_time);
   absl::flat_hash_map<StoreId, uint64_t> held_pg_counts;
   absl::flat_hash_map<NodeId, uint64_t> former_store_pg_counts;
-  co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId, const PgRecord& record) {
+  absl::flat_hash_map<StoreId, uint64_t> shard_set_counts;
+  co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId pg, const PgRecord& record) {
     const ClusterMap& current_map = *context_.state.get_map();
+    const auto is_former_store = [&](const auto& holder) {
+      const NodeInfo* const node = current_map.find_node(holder.node_id);
+      return node != nullptr && node->store_id != holder.store_id;
+    };
     for (const Holder& holder : record.holders) {
       ++held_pg_counts[holder.store_id];
-      const NodeInfo* const node = current_map.find_node(holder.node_id);
-      if (node != nullptr && node->store_id != holder.store_id &&
-          holds_unreachable_data(current_map, record, holder)) {
-        ++former_store_pg_counts[node->id];
+      if (is_former_store(holder) && holds_unreachable_data(current_map, record, holder)) {
+        ++former_store_pg_counts[holder.node_id];
+      }
+    }
+    const SlotTable* const table = context_.state.get_slot_tables().find_table(pg);
+    for (const SlotHolder& holder : list_slot_holders(table)) {
+      ++shard_set_counts[holder.store_id];
+      if (is_former_store(holder) && has_unreachable_shards(current_map, record, *table)) {
+        ++former_store_pg_counts[holder.node_id];
       }
     }
   });
@@ -274,9 +308,11 @@ Task<Result<ListNodesRequest::Reply>> StatusService::list_nodes(MonotonicTime ar
     status = {.is_drained = record.is_drained,
               .is_held_down = liveness_.get_held_down_nodes().contains(node.id),
               .last_down_event = record.last_down_event,
-              .held_pg_count = held_pg_counts[node.store_id] + former_store_pg_counts[node.id],
+              .held_pg_count = held_pg_counts[node.store_id] + shard_set_counts[node.store_id] +
+                               former_store_pg_counts[node.id],
               .former_store_pg_count = former_store_pg_counts[node.id],
-              .last_slow_event = record.last_slow_event};
+              .last_slow_event = record.last_slow_event,
+              .shard_set_count = shard_set_counts[node.store_id]};
     if (const auto* heartbeat = liveness_.get_detector().find_heartbeat(node.id)) {
       status.applied_epoch = heartbeat->applied_epoch;
       status.report = heartbeat->report;
@@ -313,16 +349,19 @@ Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& re
     });
   };
   PgSummary summary{.unverified_nodes = survey.unverified_nodes};
-  co_await visit_surveyed_records(context_, survey, [&](PgId pg, const PgRecord& record) {
-    add_pg_to_summary(
-        summary, *map, pg, record,
-        {.gets_full_member = has_full_member(*map, pg) && !has_full_member(*survey.map, pg)});
-    // A pool with two replicas has one copy during any restart.
-    if (map->find_pool(pg.pool)->replica_count > 2 &&
-        assess_availability(*map, record).copy_count == 1) {
-      summary.needed_nodes.insert(request.node_ids.begin(), request.node_ids.end());
-    }
-  });
+  co_await visit_surveyed_records(
+      context_, survey, [&](PgId pg, const PgRecord& record, const SlotTable* table) {
+        add_pg_to_summary(
+            summary, *map, pg, record,
+            {.gets_full_member = has_full_member(*map, pg) && !has_full_member(*survey.map, pg)},
+            table);
+        const PgAvailability availability = assess_availability(*map, record, table);
+        // A pool with two replicas has one copy during any restart.
+        if (map->find_pool(pg.pool)->replica_count > 2 &&
+            (availability.copy_count == 1 || availability.spare_slot_count == 0)) {
+          summary.needed_nodes.insert(request.node_ids.begin(), request.node_ids.end());
+        }
+      });
   co_return summary;
 }
 
@@ -339,7 +378,8 @@ Task<PgSummary> StatusService::summarize_pgs(MapPointer map, ScanPriority priori
   PgSummary summary;
   const auto add_pg = [&](PgId pg, const PgRecord& record) {
     const ClusterMap& current_map = *context_.state.get_map();
-    add_pg_to_summary(summary, current_map, pg, record, observe_pg(current_map, pg, record));
+    add_pg_to_summary(summary, current_map, pg, record, observe_pg(current_map, pg, record),
+                      context_.state.get_slot_tables().find_table(pg));
     add_waiting_substitutes(waiting_substitutes, current_map, liveness_.get_detector(), pg, record);
   };
   co_await context_.scan_pg_records(map, add_pg, priority);

@@ -42,16 +42,41 @@ bool awaits_only_slow_nodes(const ClusterMap& map, PgId pg, const PgRecord& reco
          !has_holder_awaiting_release(map, record);
 }
 
+// If the slots are only incomplete, as after a rebuild of the monitors, their shards may all exist.
+bool are_slots_blocked(const ClusterMap& map, const SlotTable& table,
+                       const Redundancy& redundancy) {
+  if (redundancy.spare_slot_count >= 0) return false;
+  const auto is_up = [&](const SlotHolder& holder) {
+    return is_store_up(map, holder.node_id, holder.store_id);
+  };
+  const auto has_up_holders = [&](const Slot& slot) {
+    return std::ranges::all_of(slot.holders, is_up);
+  };
+  return !redundancy.needed_nodes.empty() ||
+         std::ranges::count_if(table.slots, has_up_holders) < table.profile.data_count;
+}
+
+void add_slots_to_summary(PgSummary& summary, const ClusterMap& map, const PoolInfo& pool,
+                          const SlotTable& table, int spare_count) {
+  summary.min_spare_slot_count =
+      std::min(spare_count, summary.min_spare_slot_count.value_or(spare_count));
+  summary.misplaced_pg_count += !is_within_domain_limits(map, pool.failure_domain, table);
+}
+
 }  // namespace
 
-PgAvailability assess_availability(const ClusterMap& map, const PgRecord& record) {
+PgAvailability assess_availability(const ClusterMap& map, const PgRecord& record,
+                                   const SlotTable* slot_table) {
   PgAvailability availability;
   const Activation& activation = record.writable;
   if (activation.members.empty()) return availability;
   assess_seal_quorum(availability, map, activation);
-  const Redundancy redundancy = assess_redundancy(map, record);
+  const Redundancy redundancy = assess_redundancy(map, record, {{kWholeHistory}}, slot_table);
   availability.copy_count = redundancy.copy_count;
-  availability.is_blocked |= redundancy.get_tolerated_failure_count() < 0;
+  availability.spare_slot_count = redundancy.spare_slot_count;
+  availability.is_blocked |=
+      redundancy.copy_count == 0 ||
+      (slot_table != nullptr && are_slots_blocked(map, *slot_table, redundancy));
   availability.needed_nodes.insert(redundancy.needed_nodes.begin(), redundancy.needed_nodes.end());
   return availability;
 }
@@ -75,15 +100,16 @@ std::set<NodeId> list_unresponsive_members(
 }
 
 void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const PgRecord& record,
-                       PgObservation observation) {
-  if (map.find_pool(pg.pool)->phase == PoolPhase::Fencing) return;
-  PgAvailability availability = assess_availability(map, record);
+                       PgObservation observation, const SlotTable* slot_table) {
+  const PoolInfo& pool = *map.find_pool(pg.pool);
+  if (pool.phase == PoolPhase::Fencing) return;
+  PgAvailability availability = assess_availability(map, record, slot_table);
   // Such an activation serves reads although a member reports a stalled disk.
   const bool lacks_space =
       record.read_only && record.read_only->lacks_space && !observation.is_peering;
   availability.is_blocked |= !observation.unresponsive_members.empty() && !lacks_space;
   availability.needed_nodes.merge(observation.unresponsive_members);
-  const uint32_t replica_count = map.find_pool(pg.pool)->replica_count;
+  const uint32_t replica_count = pool.replica_count;
   const uint32_t copy_count = availability.copy_count.value_or(replica_count);
   const PgState state = [&] {
     const size_t member_count = compute_replica_set(map, pg).size();
@@ -92,6 +118,11 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
       return PgState::ReadOnly;
     if (observation.is_peering) return PgState::Peering;
     if (copy_count < replica_count || observation.has_irreparable_object) return PgState::Degraded;
+    if (availability.spare_slot_count) {
+      if (availability.spare_slot_count < slot_table->profile.parity_count)
+        return PgState::Degraded;
+      if (!std::ranges::all_of(slot_table->slots, &Slot::is_verified)) return PgState::Recovering;
+    }
     return is_recovery_complete(record) || awaits_only_slow_nodes(map, pg, record)
                ? PgState::Healthy
                : PgState::Recovering;
@@ -102,6 +133,9 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
   }
   summary.min_copy_count = std::min(copy_count, summary.min_copy_count.value_or(copy_count));
   summary.needed_nodes.merge(availability.needed_nodes);
+  if (availability.spare_slot_count) {
+    add_slots_to_summary(summary, map, pool, *slot_table, *availability.spare_slot_count);
+  }
 }
 
 bool has_enough_hosts(const ClusterMap& map, const std::set<NodeId>& excluded_nodes) {
@@ -139,6 +173,21 @@ bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const
   for (const Holder& other : record.holders) unclaimed.remove(other.ranges);
   unreachable.add(unclaimed);
   return !unreachable.is_empty() && assess_redundancy(map, record, unreachable).copy_count == 0;
+}
+
+bool has_unreachable_shards(const ClusterMap& map, const PgRecord& record, const SlotTable& table) {
+  // No locator commits before the first writable activation.
+  return !record.writable.members.empty() &&
+         assess_redundancy(map, record, {}, &table).spare_slot_count < 0;
+}
+
+std::vector<SlotHolder> list_slot_holders(const SlotTable* table) {
+  std::vector<SlotHolder> holders;
+  if (table == nullptr) return holders;
+  holders.reserve(table->slots.size());
+  for (const Slot& slot : table->slots)
+    std::ranges::copy(slot.holders, std::back_inserter(holders));
+  return holders;
 }
 
 bool is_holder_among(const ClusterMap& map, const Holder& holder,

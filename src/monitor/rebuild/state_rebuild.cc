@@ -7,6 +7,7 @@
 #include "map/placement.h"
 #include "map/zone_rules.h"
 #include "monitor/rebuild/pg_record_rebuild.h"
+#include "monitor/rebuild/slot_table_rebuild.h"
 #include "monitor/state/lifecycle_edits.h"
 #include "monitor/state/suspended_access.h"
 
@@ -18,6 +19,7 @@ namespace {
 constexpr uint32_t kSkippedPoolIdCount = 32 * kMaxPoolCount + kMaxPoolCount / 2;
 
 using ReplicasByPg = std::map<PgId, std::vector<ReportedReplica>>;
+using ShardSetsByPg = std::map<PgId, std::vector<ReportedShardSet>>;
 
 ReplicasByPg group_replicas(const StoreSurvey& survey) {
   ReplicasByPg replicas;
@@ -27,6 +29,31 @@ ReplicasByPg group_replicas(const StoreSurvey& survey) {
     }
   }
   return replicas;
+}
+
+ShardSetsByPg group_shard_sets(const StoreSurvey& survey) {
+  ShardSetsByPg sets;
+  for (const auto& [id, store] : survey.get_stores()) {
+    for (const auto& [set, shard_count] : store.shard_counts) {
+      if (!set.is_shard_set()) continue;
+      sets[set.get_replica_pg()].push_back(
+          {{id, store.report.node.store_id}, set.get_shard_slot(), shard_count});
+    }
+  }
+  return sets;
+}
+
+// Gives a pool the code of its shards if no map has it. The other settings are unknown, so the pool
+// encodes nothing until the operator sets them.
+void add_undefined_codes(MapSettings& settings, const StoreSurvey& survey) {
+  for (const auto& [id, store] : survey.get_stores()) {
+    for (const auto& [pool_id, profile] : store.profiles) {
+      const auto pool = std::ranges::find(settings.pools, pool_id, &PoolInfo::id);
+      if (pool == settings.pools.end() || pool->coding) continue;
+      pool->coding = {.profile = profile, .encode_after = PoolCoding::kMaxEncodeAfter};
+      settings.feature_level = std::max(settings.feature_level, kRelease05FeatureLevel);
+    }
+  }
 }
 
 // Adds the pools that no map knows, as when release 0.1 wrote the stores or a cold start lost their
@@ -81,6 +108,7 @@ void apply_logged_changes(MapDelta& map, const Survivor& survivor) {
     apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::is_protected);
     apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::quota_bytes);
     apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::has_reached_quota);
+    apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::coding);
   }
   for (const PoolInfo& pool : after.get_pools()) {
     if (pool.id != settings.next_pool_id ||
@@ -149,6 +177,7 @@ Result<MapDelta> rebuild_map(const RebuildOptions& options, const Survivor& surv
   MapDelta newest_map = make_full_delta(*survey.get_newest_map());
   add_undefined_pools(*newest_map.settings, replicas, survey.get_lost_node_ids().size());
   if (!survey.is_survivor_map_superseded()) apply_logged_changes(newest_map, survivor);
+  add_undefined_codes(*newest_map.settings, survey);
   const Result<MapPointer> base = apply_delta(nullptr, newest_map);
   RECKON_RETURN_IF_ERROR(base);
 
@@ -303,7 +332,7 @@ bool may_need_quarantine(const StoreSurvey& survey, const PoolInfo& pool) {
 // there is evidence of one. Its writes are on no store that has reported.
 std::optional<Activation> find_lost_activation(const Survivor& survivor, const StoreSurvey& survey,
                                                PgId pg, std::span<const ReportedReplica> replicas,
-                                               const Activation& rebuilt) {
+                                               const Activation& rebuilt, bool has_shards) {
   const PgRecord* const record = survivor.state.get_pg_records().find_record(pg);
   if (record != nullptr && !record->writable.members.empty() && !survey.is_survivor_forked()) {
     // Each member stages an activation before it is proposed, and drops it only for a later one.
@@ -321,7 +350,8 @@ std::optional<Activation> find_lost_activation(const Survivor& survivor, const S
     return store != survey.get_stores().end() &&
            store->second.report.node.store_id == member.store_id;
   });
-  if (is_lost || may_need_quarantine(survey, *map.find_pool(pg.pool))) return activation;
+  if (is_lost || has_shards || may_need_quarantine(survey, *map.find_pool(pg.pool)))
+    return activation;
   return std::nullopt;
 }
 
@@ -331,6 +361,38 @@ bool has_version_without_intact_copy(std::span<const ReportedReplica> replicas) 
   for (const ReportedReplica& replica : replicas)
     versions.remove(replica.summary->list_intact_ranges());
   return !versions.is_empty();
+}
+
+// A former member may still have locators that were deleted since.
+uint64_t count_locators(std::span<const ReportedReplica> replicas, const Activation& activation) {
+  uint64_t locator_count = 0;
+  for (const ReportedReplica& replica : replicas) {
+    if (activation.find_member(replica.store_id) == nullptr) continue;
+    locator_count = std::max(locator_count, replica.summary->locator_count);
+  }
+  return locator_count;
+}
+
+// Requires the rebuilt pg records. Adds the pgs whose shards were on lost nodes to `summary`.
+void rebuild_slot_tables(ReplicatedState& state, RebuildSummary& summary, const StoreSurvey& survey,
+                         ReplicasByPg& replicas, ShardSetsByPg& shard_sets) {
+  const ClusterMap& map = *state.get_map();
+  std::set<PgId> incomplete_pgs(summary.incomplete_pgs.begin(), summary.incomplete_pgs.end());
+  for (const PoolInfo& pool : map.get_pools()) {
+    if (!pool.coding) continue;
+    const SlotPlacer placer(map, pool.failure_domain, pool.coding->profile);
+    for (const PgId pg : list_pg_ids(pool)) {
+      state.set_slot_table(
+          pg, rebuild_slot_table(map, pool, shard_sets[pg], placer.compute_targets(pg)));
+      const Activation& activation = state.get_pg_records().find_record(pg)->writable;
+      if (!survey.get_lost_node_ids().empty() && pool.phase != PoolPhase::Fencing &&
+          lacks_shards(pool.coding->profile, shard_sets[pg],
+                       count_locators(replicas[pg], activation))) {
+        incomplete_pgs.insert(pg);
+      }
+    }
+  }
+  summary.incomplete_pgs.assign(incomplete_pgs.begin(), incomplete_pgs.end());
 }
 
 void summarize_changes(RebuildSummary& summary, const ClusterMap& old_map, const ClusterMap& map) {
@@ -361,6 +423,9 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
                                    const StoreSurvey& survey, uint64_t rebuild_number) {
   const Epoch epoch{rebuild_number * kEpochsPerRebuild};
   ReplicasByPg replicas = group_replicas(survey);
+  ShardSetsByPg shard_sets = group_shard_sets(survey);
+  // Its shards prove that a pg exists.
+  for (const auto& [pg, sets] : shard_sets) replicas.try_emplace(pg);
   Result<MapDelta> map = rebuild_map(options, survivor, survey, replicas, epoch);
   RECKON_RETURN_IF_ERROR(map);
   Result<StateChange> change = rebuild_admin_state(options, survivor, survey, std::move(*map));
@@ -386,7 +451,8 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
     }
     for (const PgId pg : list_pg_ids(pool)) {
       auto [record, is_complete] = rebuild_pg_record(replicas[pg]);
-      if (auto lost = find_lost_activation(survivor, survey, pg, replicas[pg], record.writable)) {
+      if (auto lost = find_lost_activation(survivor, survey, pg, replicas[pg], record.writable,
+                                           shard_sets.contains(pg))) {
         // No seal quorum exists, so the pg refuses operations instead of serving older versions.
         record.writable = std::move(*lost);
         for (const Member& member : record.writable.members) {
@@ -411,6 +477,7 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
       if (!is_complete && pool.phase != PoolPhase::Fencing) summary.incomplete_pgs.push_back(pg);
     }
   }
+  rebuild_slot_tables(state, summary, survey, replicas, shard_sets);
   return RebuiltState{std::move(state), std::move(summary)};
 }
 

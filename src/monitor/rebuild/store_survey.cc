@@ -76,6 +76,8 @@ Result<void> StoreSurvey::add_page(SurveyedStore& store, InventoryPage page) {
   }
   store.has_saved_map |= *map != nullptr;
   std::ranges::move(page.replicas, std::back_inserter(store.replicas));
+  store.shard_counts.merge(page.shard_counts);
+  store.profiles.merge(page.profiles);
   store.is_complete = page.is_last;
   return {};
 }

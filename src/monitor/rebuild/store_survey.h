@@ -15,6 +15,9 @@ struct SurveyedStore {
   // The access key with which it was sent.
   std::string key_name;
   std::vector<ReplicaSummary> replicas;
+  // See InventoryPage.
+  std::map<PgId, uint64_t> shard_counts;
+  std::map<PoolId, ErasureProfile> profiles;
   bool is_complete = false;
   bool has_saved_map = false;
   // See StoreSurvey::is_survivor_forked().

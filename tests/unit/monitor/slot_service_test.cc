@@ -77,6 +77,23 @@ class Slots : public MonitorFixture {
           responder.send_reply({});
         });
   }
+
+  // Makes every node answer a survey as a primary that has found `intact_slots`.
+  void answer_surveys(const SlotSurvey& survey) {
+    for (SimulatedMachine* const machine : node_machines_) {
+      if (!machine->is_running()) continue;
+      machine->get_process().get_messenger().register_handler<SurveySlotsRequest>(
+          {Role::Monitor}, [&survey](const SurveySlotsRequest& /*request*/, const auto& responder) {
+            responder.send_reply({{kPg, survey}});
+          });
+    }
+  }
+
+  static NodeId get_holder(const SlotTable& table, SlotIndex index) {
+    return table.slots[index].holders[0].node_id;
+  }
+
+  ClusterStatus get_status() { return call_leader(GetStatusRequest{}).value(); }
 };
 
 class SlotGate : public MonitorFixture {};
@@ -209,6 +226,122 @@ TEST_F(Slots, UnconfirmedTableIsNotShown) {
   start_monitor(follower);
   simulation_.run_for(3s);
   EXPECT_EQ(wait_for_version(2).version, 2);
+}
+
+TEST_F(Slots, DeposedLeaderShowsNoTable) {
+  enable_coding();
+  const size_t leader = wait_for_leader();
+  for (size_t index = 0; index < kMonitorCount; ++index) {
+    if (index != leader) monitor_machines_[index]->crash();
+  }
+  EXPECT_FALSE(call_leader(ReadSlotTablesRequest{{{kPg, 0}}}, Role::Node));
+}
+
+TEST_F(Slots, StatusCountsSpareShards) {
+  const SlotTable table = enable_coding();
+  EXPECT_EQ(get_status().health, Health::Ok);
+  EXPECT_EQ(get_status().pgs.min_spare_slot_count, 3);
+
+  kill_nodes_until_down({get_holder(table, list_slots_without_member(table).front())});
+  EXPECT_EQ(get_status().pgs.get_count(PgState::Degraded), 1);
+  EXPECT_EQ(get_status().pgs.min_spare_slot_count, 2);
+  EXPECT_EQ(get_status().pgs.min_copy_count, 3);
+}
+
+TEST_F(Slots, NodeThatStaysDownLosesItsSlotToAnother) {
+  const SlotTable table = enable_coding();
+  const SlotIndex index = list_slots_without_member(table).front();
+  kill_nodes_until_down({get_holder(table, index)});
+  simulation_.run_for(options_.failure_detector.out_timeout);
+  EXPECT_NE(get_holder(wait_for_version(2), index), get_holder(table, index));
+  EXPECT_EQ(get_status().pgs.get_count(PgState::Degraded), 1);
+  ASSERT_TRUE(update_table({get_activation(), 2, {index}}));
+  EXPECT_EQ(get_status().pgs.get_count(PgState::Healthy), 1);
+}
+
+TEST_F(Slots, RemovalWaitsForTheReleaseOfShardSets) {
+  const SlotTable table = enable_coding();
+  const SlotIndex index = list_slots_without_member(table).front();
+  const NodeId id = get_holder(table, index);
+  const auto get_node_status = [&] { return call_leader(ListNodesRequest{}).value().nodes.at(id); };
+  ASSERT_TRUE(change_node(NodeAction::Drain, id));
+  wait_for_version(2);
+  EXPECT_EQ(get_status().pgs.get_count(PgState::Recovering), 1);
+  EXPECT_EQ(get_node_status().held_pg_count, 1);
+  EXPECT_EQ(get_node_status().shard_set_count, 1);
+  EXPECT_THAT(change_node(NodeAction::Remove, id), fails_with(ErrorCode::Unsafe));
+
+  ASSERT_TRUE(update_table({get_activation(), 2, {index}}));
+  EXPECT_EQ(get_node_status().held_pg_count, 0);
+  EXPECT_TRUE(change_node(NodeAction::Remove, id));
+}
+
+TEST_F(Slots, DrainThatLeavesTooFewHostsIsRefused) {
+  enable_coding();
+  const Result<Epoch> epoch = call_leader(
+      ChangeNodesRequest{NodeAction::Drain, {NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}}});
+  ASSERT_THAT(epoch, fails_with(ErrorCode::Unsafe));
+  EXPECT_THAT(epoch.error().message, HasSubstr("needs 6 hosts"));
+}
+
+TEST_F(Slots, LossNeedsKSlotsThatThePrimaryHasFoundIntact) {
+  const SlotTable table = enable_coding();
+  const SlotIndex index = list_slots_without_member(table).front();
+  const NodeId id = get_holder(table, index);
+  const auto get_later_slot = [&](int offset) -> SlotIndex { return (index + offset) % 6; };
+  kill_nodes_until_down({id});
+  EXPECT_THAT(change_node(NodeAction::DeclareLost, id), fails_with(ErrorCode::Unsafe));
+
+  SlotSurvey survey{1, {index, get_later_slot(1), get_later_slot(2)}};
+  answer_surveys(survey);
+  EXPECT_THAT(change_node(NodeAction::DeclareLost, id), fails_with(ErrorCode::Unsafe));
+  survey.intact_slots.insert(get_later_slot(3));
+  survey.table_version = 2;
+  EXPECT_THAT(change_node(NodeAction::DeclareLost, id), fails_with(ErrorCode::Unsafe));
+  survey.table_version = 1;
+  EXPECT_TRUE(change_node(NodeAction::DeclareLost, id));
+}
+
+TEST_F(Slots, StopNeedsASpareSlotThatThePrimaryHasFoundIntact) {
+  const SlotTable table = enable_coding();
+  const SlotIndex index = list_slots_without_member(table).front();
+  const auto preview_stop = [&] {
+    return call_leader(PreviewStopRequest{{get_holder(table, index)}}).value();
+  };
+  SlotSurvey survey{1, {0, 1, 2, 3, 4, 5}};
+  answer_surveys(survey);
+  EXPECT_EQ(preview_stop().min_spare_slot_count, 2);
+  EXPECT_THAT(preview_stop().needed_nodes, IsEmpty());
+
+  survey.intact_slots.erase((index + 1) % 6);
+  survey.intact_slots.erase((index + 2) % 6);
+  EXPECT_EQ(preview_stop().get_unavailable_count(), 0);
+  EXPECT_THAT(preview_stop().needed_nodes, testing::ElementsAre(get_holder(table, index)));
+  EXPECT_EQ(preview_stop().unverified_nodes.value().size(), 2);
+
+  survey.intact_slots.erase((index + 3) % 6);
+  EXPECT_EQ(preview_stop().get_count(PgState::Blocked), 1);
+}
+
+TEST_F(Slots, RelabelledHostsAreReportedUntilTheirSlotsHaveMoved) {
+  const SlotTable table = enable_coding();
+  for (size_t index = 0; index < table.slots.size(); ++index) {
+    const NodeId id = get_holder(table, index);
+    if (id.value % 3 != 1) continue;
+    kill_nodes_until_down({id});
+    RegisterNodeRequest registration = make_registration(id);
+    registration.node.rack = "rack0";
+    nodes_[id.value] = &start_node(get_machine(id), registration);
+    wait_until([&] { return is_up(id); });
+  }
+  simulation_.run_for(1s);
+  activate_pg();
+  EXPECT_EQ(get_status().pgs.misplaced_pg_count, 1);
+  EXPECT_THAT(get_status().warnings, testing::Contains(HasSubstr("may not survive")));
+
+  const SlotTable moving = wait_for_version(2);
+  ASSERT_TRUE(update_table({get_activation(), moving.version, {0, 1, 2, 3, 4, 5}}));
+  EXPECT_EQ(get_status().pgs.misplaced_pg_count, 0);
 }
 
 }  // namespace
