@@ -57,8 +57,8 @@ struct SlotSurvey {
   std::set<SlotIndex> intact_slots;
 };
 
-// From the leader to the primary of `pgs`, before a node is stopped or given up. The node answers
-// from memory.
+// To the primary of `pgs`: from the leader before a node is stopped or given up, and from a node
+// before it deletes its quarantine. The primary answers from memory.
 struct SurveySlotsRequest {
   static constexpr MessageType kType{333};
   // Omits the pgs of which the node is not the active primary.

@@ -309,11 +309,12 @@ Task<void> LivenessService::release_needed_nodes() {
     std::set<NodeId> needed_nodes = held_down_nodes_;
     std::erase_if(needed_nodes, is_stalled);
     if (!are_needed_as_hosts(*map, needed_nodes, is_stalled)) needed_nodes.clear();
-    const auto add_needed_nodes = [&](PgId /*pg*/, const PgRecord& record) {
+    const auto add_needed_nodes = [&](PgId pg, const PgRecord& record) {
       // A record that is newer than `map` may have members that `map` shows as down.
       const ClusterMap& current_map = *context_.state.get_map();
-      if (!has_holder_among(current_map, record, held_down_nodes_)) return;
-      std::set<NodeId> node_ids = assess_availability(current_map, record).needed_nodes;
+      const SlotTable* const table = context_.state.get_slot_tables().find_table(pg);
+      if (table == nullptr && !has_holder_among(current_map, record, held_down_nodes_)) return;
+      std::set<NodeId> node_ids = assess_availability(current_map, record, table).needed_nodes;
       std::erase_if(node_ids, [this](NodeId id) { return !held_down_nodes_.contains(id); });
       // A stalled disk blocks the writes of all its pgs, and none can peer with it. Only if it
       // waits for space can it serve reads, and it returns if the pg needs it after the others

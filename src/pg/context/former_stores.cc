@@ -4,6 +4,26 @@
 #include "protocol/rebuild.h"
 
 namespace reckon {
+namespace {
+
+Task<bool> check_former_shards(const PgContext& context, PgId pg, const PgRecord& record) {
+  ReadSlotTablesRequest request{{{pg, 0}}};
+  const auto tables = co_await context.services.read_slot_tables(std::move(request));
+  if (!tables) co_return false;
+  const std::vector<Member>& members = record.get_latest_activation().members;
+  if (!tables->contains(pg) || members.empty()) co_return true;
+  const NodeId primary = members.front().node_id;
+  if (context.map->find_node(primary) == nullptr) co_return false;
+  const SurveySlotsRequest survey_request{{pg}};
+  const auto surveys = co_await context.messenger.call(
+      context.get_destination(primary), survey_request, {context.options.peering_timeout});
+  const bool is_redundant =
+      surveys && surveys->contains(pg) &&
+      are_former_shards_redundant(tables->at(pg), surveys->at(pg), context.self);
+  co_return is_redundant;
+}
+
+}  // namespace
 
 bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record,
                                  const Member& self) {
@@ -20,6 +40,22 @@ bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record,
   });
 }
 
+bool are_former_shards_redundant(const SlotTable& table, const SlotSurvey& survey,
+                                 const Member& self) {
+  if (survey.table_version != table.version) return false;
+  size_t intact_count = 0;
+  for (size_t index = 0; index < table.slots.size(); ++index) {
+    const Slot& slot = table.slots[index];
+    const bool is_intact = slot.is_verified() && survey.intact_slots.contains(index);
+    intact_count += is_intact;
+    for (const SlotHolder& holder : slot.holders) {
+      if (holder.node_id == self.node_id && (holder.store_id != self.store_id || !is_intact))
+        return false;
+    }
+  }
+  return intact_count >= table.profile.data_count;
+}
+
 Task<void> wait_until_former_stores_are_redundant(const PgContext& context) {
   const MapPointer map = context.map;
   for (const PoolInfo& pool : map->get_pools()) {
@@ -27,7 +63,11 @@ Task<void> wait_until_former_stores_are_redundant(const PgContext& context) {
       const PgId pg = get_pg_at(pool, ordinal);
       const Result<PgRecord> record = co_await context.services.read_pg_record({pg});
       if (has_error_code(record, ErrorCode::PoolNotFound)) break;
-      if (record && are_former_stores_redundant(*context.map, *record, context.self)) {
+      bool is_redundant =
+          record && are_former_stores_redundant(*context.map, *record, context.self);
+      if (is_redundant && pool.coding)
+        is_redundant = co_await check_former_shards(context, pg, *record);
+      if (is_redundant) {
         ++ordinal;
       } else {
         co_await sleep_for(context.scheduler, context.options.maintenance_interval);

@@ -11,7 +11,13 @@ namespace reckon {
 // does not count.
 bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record, const Member& self);
 
-// Completes once that has been true for the record of every pg.
+// Returns whether `survey` shows that k slots of `table` are intact, among them all that the node
+// of `self` holds, and that no former store of that node is a holder. A release alone proves too
+// little, because placeholders may have replaced the shards of a former store.
+bool are_former_shards_redundant(const SlotTable& table, const SlotSurvey& survey,
+                                 const Member& self);
+
+// Completes once these have been true for the record and the slot table of every pg.
 Task<void> wait_until_former_stores_are_redundant(const PgContext& context);
 
 }  // namespace reckon

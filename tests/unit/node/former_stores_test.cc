@@ -38,6 +38,17 @@ TEST_F(FormerStoresTest, EveryMemberMustHaveTheHistory) {
   }
 }
 
+TEST_F(FormerStoresTest, ShardsNeedKIntactSlotsAndThoseOfTheNode) {
+  SlotTable table =
+      create_slot_table(*map_, {2, 2}, std::array{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}});
+  EXPECT_TRUE(are_former_shards_redundant(table, {1, {0, 1}}, self_));
+  EXPECT_FALSE(are_former_shards_redundant(table, {2, {0, 1}}, self_));
+  EXPECT_FALSE(are_former_shards_redundant(table, {1, {0}}, self_));
+  EXPECT_FALSE(are_former_shards_redundant(table, {1, {1, 2, 3}}, self_));
+  table.slots[0].holders.push_back({NodeId{0}, StoreId{999}});
+  EXPECT_FALSE(are_former_shards_redundant(table, {1, {0, 1, 2, 3}}, self_));
+}
+
 TEST_F(FormerStoresTest, EveryMemberMustBeUp) {
   record_.holders.pop_back();
   MapEditor editor(map_);
