@@ -22,6 +22,15 @@ groups:
         annotations:
           summary: "Some data has only {{ $value }} copies on nodes that are up. Stop no other node."
 
+      - alert: ReckonNoSpareShard
+        expr: >
+          (min(reckon_cluster_has_spare_shards)
+          or min(last_over_time(reckon_cluster_has_spare_shards[2m]))) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some erasure-coded data has no spare shard on nodes that are up. Stop no other node."
+
       - alert: ReckonNoQuorum
         expr: absent(reckon_monitor_leader == 1)
         for: 1m

@@ -11,6 +11,7 @@ tests:
       - {series: reckon_cluster_unavailable_pgs, values: 0x19 40}
       - {series: reckon_cluster_healthy, values: 1x16 0x3}
       - {series: reckon_cluster_fewest_copies, values: 2x20}
+      - {series: reckon_cluster_has_spare_shards, values: 1x19 0}
       - {series: reckon_cluster_quorum_margin, values: 1x17 0x3}
       - {series: reckon_cluster_held_down_nodes, values: 0x17 1 0 0}
       - {series: reckon_store_used_bytes, values: 79x20}
@@ -47,12 +48,14 @@ tests:
       - {series: reckon_monitor_leader, values: 1x20}
       - {series: 'reckon_cluster_unavailable_pgs{instance="m0"}', values: 3x19 stale}
       - {series: 'reckon_cluster_fewest_copies{instance="m0"}', values: 1x19 stale}
+      - {series: 'reckon_cluster_has_spare_shards{instance="m0"}', values: 0x19 stale}
     promql_expr_test:
       - expr: *firing_alerts
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="ReckonPgsUnavailable"}', value: 1}
           - {labels: '{alertname="ReckonLastCopy"}', value: 1}
+          - {labels: '{alertname="ReckonNoSpareShard"}', value: 1}
 
   - name: a dead rack fires although every pg serves
     interval: 1m
