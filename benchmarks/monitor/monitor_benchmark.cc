@@ -19,6 +19,7 @@
 #include "net/tls_transport.h"
 #include "protocol/admin_messages.h"
 #include "protocol/pg_record_messages.h"
+#include "protocol/slot_messages.h"
 #include "rpc/leader_connection.h"
 
 namespace reckon {
@@ -26,6 +27,9 @@ namespace {
 
 constexpr uint32_t kMonitorCount = 3;
 constexpr uint32_t kRackSize = 40;
+constexpr ErasureProfile kProfile{8, 3};
+// Four racks.
+constexpr uint32_t kMinCodingNodeCount = 4 * kRackSize;
 constexpr uint32_t kNodesPerProcess = 1000;
 // Each pg peers 1 to 5 times, to approach this total.
 constexpr uint32_t kActivationCount = 5 * 32768;
@@ -55,7 +59,7 @@ struct Setup {
 };
 
 // The phases in which the node processes have work, in order.
-enum class NodePhase : uint8_t { Waiting, Registration, MapFetch, Peering };
+enum class NodePhase : uint8_t { Waiting, Registration, MapFetch, Peering, SlotUpdates };
 
 // In memory that all processes share.
 struct Progress {
@@ -69,6 +73,8 @@ struct Progress {
   // The node processes that have finished `phase`.
   std::atomic<uint32_t> finished_count = 0;
   std::atomic<uint64_t> operation_count = 0;
+  // The slot tables that nodes have read after a notification.
+  std::atomic<uint64_t> read_table_count = 0;
   std::atomic<Duration> max_heartbeat_latency;
 };
 
@@ -109,6 +115,7 @@ void run_monitor(const Setup& setup, MonitorId id) {
   }
   // No node is marked down. The slowest heartbeat of each phase shows whether one would be.
   options.failure_detector.heartbeat_timeout = options.failure_detector.rack_timeout = 10min;
+  options.allows_erasure_coding = true;
   const ClusterSeed seed{
       ClusterId{1}, options.monitors, {setup.monitor_key, setup.node_key, setup.admin_key}};
   EventLoop loop;
@@ -163,17 +170,21 @@ class NodeGroup {
     co_await wait_for_phase(NodePhase::MapFetch);
     Caller admin(loop_, setup_.admin_key, setup_.addresses);
     map_ = apply_map_update(nullptr, co_await admin.call_leader(ReadMapRequest{})).value();
+    std::vector<PgId> primary_pgs;
     for (const PgId pg : list_pg_ids(map_->get_pools().front())) {
-      if (nodes_.contains(compute_replica_set(*map_, pg).front().value)) pending_pgs_.push_back(pg);
+      if (nodes_.contains(compute_replica_set(*map_, pg).front().value)) primary_pgs.push_back(pg);
     }
     ++progress_.finished_count;
 
-    co_await wait_for_phase(NodePhase::Peering);
-    for (uint32_t index = 0; index < setup_.arguments.concurrency;
-         index += setup_.count_node_processes()) {
-      phase_tasks.spawn(peer_pending_pgs());
+    for (const NodePhase phase : {NodePhase::Peering, NodePhase::SlotUpdates}) {
+      co_await wait_for_phase(phase);
+      pending_pgs_ = primary_pgs;
+      for (uint32_t index = 0; index < setup_.arguments.concurrency;
+           index += setup_.count_node_processes()) {
+        phase_tasks.spawn(visit_pending_pgs(phase));
+      }
+      co_await finish_phase(phase_tasks);
     }
-    co_await finish_phase(phase_tasks);
   }
 
   Task<void> finish_phase(const TaskScope& phase_tasks) {
@@ -186,15 +197,25 @@ class NodeGroup {
   }
 
   Task<void> start_node(uint32_t id) {
-    // The address is never probed, because no node disconnects or registers twice.
-    const NodeInfo node{NodeId{id},
-                        setup_.addresses[0],
-                        fmt::format("rack{}", id / kRackSize),
-                        fmt::format("host{}", id),
-                        kUnitWeight,
-                        StoreId{loop_.generate_random()}};
+    const NodeInfo node{
+        NodeId{id},
+        fmt::format("127.1.{}.{}:{}", id / 250, 1 + id % 250, setup_.arguments.base_port),
+        fmt::format("rack{}", id / kRackSize),
+        fmt::format("host{}", id),
+        kUnitWeight,
+        StoreId{loop_.generate_random()}};
+    Caller& caller = nodes_.at(id);
+    RECKON_ASSERT(
+        caller.transport.listen({node.id, node.address}, [this](std::string_view /*name*/) {
+          return std::make_shared<const AccessKey>(setup_.monitor_key);
+        }));
+    caller.messenger.register_handler<NotifySlotChangesRequest>(
+        {Role::Monitor}, [this, id](NotifySlotChangesRequest request, const auto& responder) {
+          responder.send_reply({});
+          tasks_.spawn(read_changed_tables(id, std::move(request.versions)));
+        });
     const auto reply =
-        co_await nodes_.at(id).call_leader(RegisterNodeRequest{.node = node, .process_nonce = 1});
+        co_await caller.call_leader(RegisterNodeRequest{.node = node, .process_nonce = 1});
     tasks_.spawn(watch_map(id));
     tasks_.spawn(send_heartbeats(id, reply.boot_id));
     ++progress_.operation_count;
@@ -235,12 +256,33 @@ class NodeGroup {
     }
   }
 
-  Task<void> peer_pending_pgs() {
+  Task<void> read_changed_tables(uint32_t id, std::map<PgId, uint64_t> versions) {
+    while (!versions.empty()) {
+      ReadSlotTablesRequest request;
+      while (!versions.empty() &&
+             request.known_versions.size() < ReadSlotTablesRequest::kMaxPgCount) {
+        request.known_versions[versions.extract(versions.begin()).key()] = 0;
+      }
+      const auto tables = co_await nodes_.at(id).call_leader(std::move(request));
+      progress_.read_table_count += tables.size();
+    }
+  }
+
+  Task<void> visit_pending_pgs(NodePhase phase) {
     while (!pending_pgs_.empty()) {
       const PgId pg = pending_pgs_.back();
       pending_pgs_.pop_back();
-      co_await peer_pg(pg);
+      co_await (phase == NodePhase::Peering ? peer_pg(pg) : verify_slot(pg));
     }
+  }
+
+  Task<void> verify_slot(PgId pg) {
+    Caller& primary = nodes_.at(compute_replica_set(*map_, pg).front().value);
+    const PgRecord record = co_await primary.call_leader(ReadPgRecordRequest{pg});
+    UpdateSlotTableRequest request{pg, {record.writable.id, 1, {0}}};
+    const SlotTable table = co_await primary.call_leader(std::move(request));
+    RECKON_ASSERT(table.version == 2);
+    ++progress_.operation_count;
   }
 
   Task<void> peer_pg(PgId pg) {
@@ -270,7 +312,7 @@ class NodeGroup {
   EventLoop loop_;
   std::map<uint32_t, Caller> nodes_;
   MapPointer map_;
-  // The pgs whose primary is in this group, and that have not peered.
+  // The pgs whose primary is in this group, and that the phase has not visited.
   std::vector<PgId> pending_pgs_;
   TaskScope tasks_;
 };
@@ -289,6 +331,10 @@ class Benchmark {
     measure_phase("pg requests", run_node_phase(NodePhase::Peering));
     measure_phase("status", repeat_status());
     measure_phase("epochs", commit_epochs());
+    if (setup_.arguments.node_count < kMinCodingNodeCount) return;
+    measure_phase("slot tables", enable_coding());
+    measure_phase("slot updates", run_node_phase(NodePhase::SlotUpdates));
+    measure_phase("coded status", repeat_status());
   }
 
  private:
@@ -336,6 +382,19 @@ class Benchmark {
         CreatePoolRequest{.name = "default", .pg_count = setup_.arguments.pg_count});
     co_await run_node_phase(NodePhase::MapFetch);
     co_await sleep_for(loop_, kPhaseDuration);
+  }
+
+  // Ends when every member has read its tables.
+  Task<void> enable_coding() {
+    ChangeNodesRequest cancellation{NodeAction::CancelDrain, {NodeId{0}}};
+    co_await admin_.call_leader(std::move(cancellation));
+    co_await admin_.call_leader(
+        UpdatePoolRequest{.pool = PoolId{1}, .coding = CodingChange{kProfile}});
+    while (progress_.read_table_count <
+           uint64_t{PoolInfo{}.replica_count} * setup_.arguments.pg_count) {
+      co_await sleep_for(loop_, kPollInterval);
+    }
+    progress_.operation_count = setup_.arguments.pg_count;
   }
 
   Task<void> repeat_status() {
