@@ -82,3 +82,5 @@ records possible. Instead the log appends 256 KiB of zeros to an occasional writ
 batches average under 16 KiB. The depth-1 p50 was 616, 719 and 2,409 us without this, and 330, 422
 and 3,246 us with it. A saturated log writes no zeros: 4,290-4,360 bytes per 4 KiB append, index
 included.
+
+[segment-reuse.md](segment-reuse.md) replaced the zero fill.

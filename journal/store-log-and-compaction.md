@@ -4,7 +4,7 @@
 
 After replay truncates the log, a later replay must never reach a record beyond that point. Instead
 of epochs in records, the store truncates the file, removes the later segments and syncs before it
-accepts a change. Segments are never recycled, and one write is in flight at a time. Batches are
+accepts a change. Segments were not recycled ([they now are](segment-reuse.md)), and one write is in flight at a time. Batches are
 atomic and end on sector boundaries, so no sector with acknowledged data ever gets new contents.
 
 A missing segment followed by existing ones is refused, not truncated. Otherwise a lost index

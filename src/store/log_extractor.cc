@@ -19,9 +19,10 @@ bool is_record_missing(LogPosition expected, LogPosition position) {
   return position != expected && (position.offset != 0 || expected.offset != 0);
 }
 
-bool is_unwritten(File& file, uint64_t offset) {
-  for (;; offset += kMiB) {
+bool is_unwritten(File& file, const RecordCodec& codec, LogPosition start) {
+  for (uint64_t offset = start.offset;; offset += kMiB) {
     const Result<Bytes> contents = file.read(offset, kMiB);
+    if (contents && codec.starts_with_end_marker(contents->view(), start)) return true;
     if (!contents || contents->view().find_first_not_of('\0') != std::string_view::npos)
       return false;
     if (contents->size() < kMiB) return true;
@@ -215,8 +216,7 @@ Result<std::set<LogPosition>> LogExtractor::add_log(FileSystem& file_system) {
     replayer.apply_record(located);
   };
   for (const SegmentNumber number : *numbers) {
-    auto file =
-        file_system.open_file(make_numbered_name(kSegmentFilePrefix, number), OpenMode::Existing);
+    auto file = file_system.open_file(get_segment_file_name(number), OpenMode::Existing);
     RECKON_RETURN_IF_ERROR(file);
     const Result<uint64_t> size = (*file)->get_size();
     RECKON_RETURN_IF_ERROR(size);
@@ -230,7 +230,7 @@ Result<std::set<LogPosition>> LogExtractor::add_log(FileSystem& file_system) {
     const LogPosition end = last_segment == number ? expected : LogPosition{number, 0};
     if (is_relocation_segment(number)
             ? is_record_missing(end, {number, *size})
-            : end.segment == number && !is_unwritten(*log.segments[number].file, end.offset)) {
+            : end.segment == number && !is_unwritten(*log.segments[number].file, log.codec, end)) {
       gaps.insert(end);
     }
     scanned_segments[number] = {*size, end};

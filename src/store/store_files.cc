@@ -1,6 +1,7 @@
 #include "store/store_files.h"
 
 #include "common/checksummed_record.h"
+#include "runtime/background.h"
 #include "runtime/file_salvage.h"
 
 namespace reckon {
@@ -30,6 +31,16 @@ Result<FeatureLevel> read_feature_level(FileSystem& file_system) {
   const auto levels = list_file_numbers(file_system, kFeatureLevelFilePrefix);
   RECKON_RETURN_IF_ERROR(levels);
   return levels->empty() ? kImpliedLevel : levels->back();
+}
+
+Task<bool> has_feature_level(Scheduler& scheduler, FileSystem& file_system,
+                             FeatureLevel& known_level, FeatureLevel level) {
+  if (known_level < level) {
+    const Result<FeatureLevel> current_level = co_await compute_in_background(
+        scheduler, [&file_system] { return read_feature_level(file_system); });
+    known_level = current_level.value_or(known_level);
+  }
+  co_return known_level >= level;
 }
 
 Result<void> record_feature_level(FileSystem& file_system, FeatureLevel level) {

@@ -3,6 +3,7 @@
 #include "common/result.h"
 #include "map/feature_level.h"
 #include "runtime/numbered_files.h"
+#include "runtime/task.h"
 
 namespace reckon {
 
@@ -18,5 +19,10 @@ Result<Bytes> read_checksummed_file(FileSystem& file_system, const std::string& 
 // functions block.
 Result<FeatureLevel> read_feature_level(FileSystem& file_system);
 Result<void> record_feature_level(FileSystem& file_system, FeatureLevel level);
+
+// Returns whether the directory has at least `level`. Reads its level in the background, unless
+// `known_level`, the last result, suffices.
+Task<bool> has_feature_level(Scheduler& scheduler, FileSystem& file_system,
+                             FeatureLevel& known_level, FeatureLevel level);
 
 }  // namespace reckon

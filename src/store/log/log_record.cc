@@ -162,6 +162,16 @@ std::optional<LocatedRecord> RecordCodec::decode_record(const Bytes& input,
   return decoded;
 }
 
+void RecordCodec::encode_end_marker(LogPosition position, char* destination) const {
+  store_value(RecordPrefix{.checksum = hash_position(position)}, destination);
+}
+
+bool RecordCodec::starts_with_end_marker(std::string_view input, LogPosition position) const {
+  std::array<char, kRecordPrefixSize> marker;
+  encode_end_marker(position, marker.data());
+  return input.starts_with({marker.data(), marker.size()});
+}
+
 bool RecordCodec::verify_blocks(std::string_view header, uint64_t data_offset,
                                 std::string_view blocks, std::string_view checksums) {
   const std::string_view expected = header.substr(get_body_offset(data_offset));

@@ -243,6 +243,11 @@ class RecordCodec {
   // As above, but with the data, which shares the memory of `input`.
   std::optional<LocatedRecord> decode_record(const Bytes& input, LogPosition position) const;
 
+  // An end marker shows that no write has reached the sector at `position`, in a reused file in
+  // which zeros cannot show that. It is no record. Writes fewer than 512 bytes to `destination`.
+  void encode_end_marker(LogPosition position, char* destination) const;
+  bool starts_with_end_marker(std::string_view input, LogPosition position) const;
+
   // Verifies `blocks`, which start at the block boundary `data_offset`, against a verified header.
   // `checksums` is as in encode_header().
   static bool verify_blocks(std::string_view header, uint64_t data_offset, std::string_view blocks,

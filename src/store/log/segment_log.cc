@@ -14,11 +14,6 @@ constexpr size_t kLargeBatchSize = 128 * kKiB;
 constexpr size_t kStreamingBatchSize = 512 * kKiB;
 constexpr size_t kMaxSpareBufferCount = 4;
 constexpr Duration kSpareBufferLifetime = 2s;
-// The first write to a preallocated block also updates the file's metadata, which doubles the
-// latency of a small write. While batches average less than kSmallBatchSize, zeros are therefore
-// written ahead of the log, kZeroFillSize at a time.
-constexpr size_t kSmallBatchSize = 16 * kKiB;
-constexpr size_t kZeroFillSize = 256 * kKiB;
 // The weight of the latest batch in the average size is the inverse of this.
 constexpr size_t kAverageWindow = 16;
 
@@ -282,7 +277,7 @@ Task<void> SegmentLog::write_batch(const Batch& batch) {
     co_await created;
   }
 
-  const std::vector<Bytes> parts = add_zero_fill(batch);
+  const std::vector<Bytes> parts = add_end_marker(batch);
   ++statistics_.log_write_count;
   for (const Bytes& part : parts) statistics_.log_written_bytes += part.size();
   File& file = *segments_.find_file(segment);
@@ -308,20 +303,20 @@ Task<void> SegmentLog::write_batch(const Batch& batch) {
 // Creates files in order, so that a gap in the numbers after the checkpoint proves damage.
 Task<void> SegmentLog::create_files() {
   for (SegmentNumber number = get_active_segment(); number <= last_requested_file_; ++number) {
-    co_await segments_.create_file(number);
+    co_await segments_.create_file(number, codec_);
     if (on_file_created_) std::exchange(on_file_created_, nullptr)();
   }
 }
 
-std::vector<Bytes> SegmentLog::add_zero_fill(const Batch& batch) {
-  const LogPosition end{batch.position.segment, batch.position.offset + batch.buffer->size()};
-  if (end <= initialized_end_ || average_batch_size_ >= kSmallBatchSize) {
+// The last batch before an idle period has no changes, since it carries the summary of those.
+std::vector<Bytes> SegmentLog::add_end_marker(const Batch& batch) const {
+  const SegmentNumber segment = batch.position.segment;
+  if (batch.summary.has_changes() || batch.summary.end.segment != segment ||
+      !segments_.is_reused(segment)) {
     return BatchBuffer::get_parts(batch.buffer);
   }
-  const uint64_t fill_end = round_down_to_sector(end.offset + kZeroFillSize);
-  initialized_end_ = {end.segment, std::min(fill_end, segments_.reserve_segment(end.segment))};
   const auto contents = std::make_shared<BatchBuffer>(*batch.buffer);
-  contents->append_zeros(initialized_end_.offset - std::min(initialized_end_.offset, end.offset));
+  codec_.encode_end_marker(batch.summary.end, contents->append_zeros(File::kSectorSize));
   return BatchBuffer::get_parts(contents);
 }
 

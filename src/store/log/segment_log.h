@@ -99,7 +99,7 @@ class SegmentLog {
   Task<void> write_next_batch();
   Task<void> write_batch(const Batch& batch);
   Task<void> create_files();
-  std::vector<Bytes> add_zero_fill(const Batch& batch);
+  std::vector<Bytes> add_end_marker(const Batch& batch) const;
   void recycle_buffer(BatchBuffer buffer);
   void notify_waiters();
 
@@ -137,8 +137,6 @@ class SegmentLog {
   uint64_t durable_record_count_;
   std::deque<SyncWaiter> waiters_;
 
-  // The file has been written up to here, with records or zeros.
-  LogPosition initialized_end_;
   // The files from the active segment through this one exist or are being created.
   SegmentNumber last_requested_file_ = 0;
   Callback<> on_file_created_;

@@ -22,10 +22,6 @@ constexpr uint64_t kReclamationSegmentCount = 2;
 // Deletes and accepted puts have a further large segment, and this fraction of the index's size.
 constexpr uint64_t kDeletionReserveDivisor = 4;
 
-std::string get_file_name(SegmentNumber number) {
-  return make_numbered_name(kSegmentFilePrefix, number);
-}
-
 // If the disk has no room for `size` bytes, writes extend the file instead.
 Result<void> preallocate_file(File& file, uint64_t size) {
   const auto resized = file.resize(size);
@@ -34,12 +30,24 @@ Result<void> preallocate_file(File& file, uint64_t size) {
 
 Result<std::shared_ptr<File>> create_segment_file(FileSystem& file_system, SegmentNumber number,
                                                   uint64_t size) {
-  auto file = file_system.open_file(get_file_name(number), OpenMode::CreateIfAbsent);
+  auto file = file_system.open_file(get_segment_file_name(number), OpenMode::CreateIfAbsent);
   RECKON_RETURN_IF_ERROR(file);
   RECKON_RETURN_IF_ERROR(preallocate_file(**file, size));
   RECKON_RETURN_IF_ERROR((*file)->sync());
   RECKON_RETURN_IF_ERROR(file_system.sync_directory());
   return file;
+}
+
+// Returns false if `spare` is not reusable. create_segment_file() then makes the result durable.
+Result<bool> prepare_spare_file(FileSystem& file_system, SegmentNumber spare, SegmentNumber number,
+                                const RecordCodec& codec) {
+  Result<bool> is_renamed = rename_spare_file(file_system, spare, number);
+  if (!is_renamed.value_or(false)) return is_renamed;
+  std::string sector(File::kSectorSize, '\0');
+  codec.encode_end_marker({number, 0}, sector.data());
+  return file_system.open_file(get_segment_file_name(number), OpenMode::Existing)
+      .and_then([&](const std::shared_ptr<File>& file) { return file->write(0, sector); })
+      .map([] { return true; });
 }
 
 // `remaining` lacks `files`.
@@ -50,7 +58,7 @@ Result<void> remove_segment_files(FileSystem& file_system,
   if (!has_error_code(saved, ErrorCode::NoSpace)) RECKON_RETURN_IF_ERROR(saved);
   for (auto& [number, file] : files) {
     file.reset();
-    RECKON_RETURN_IF_ERROR(file_system.remove_file(get_file_name(number)));
+    RECKON_RETURN_IF_ERROR(file_system.remove_file(get_segment_file_name(number)));
   }
   // Freeing space must not need any.
   if (!saved) saved = save_segment_list(file_system, remaining);
@@ -59,19 +67,24 @@ Result<void> remove_segment_files(FileSystem& file_system,
 
 }  // namespace
 
+std::string get_segment_file_name(SegmentNumber number) {
+  return make_numbered_name(kSegmentFilePrefix, number);
+}
+
 SegmentTable::SegmentTable(Scheduler& scheduler, FileSystem& file_system, const IndexSpace& index,
                            const StoreOptions& options)
     : scheduler_(scheduler),
       file_system_(file_system),
       index_(index),
       options_(options),
+      spares_(scheduler, file_system),
       space_monitor_(scheduler, [this] { return measure_space(); }) {}
 
 Result<void> SegmentTable::open_files() {
   const auto numbers = list_file_numbers(file_system_, kSegmentFilePrefix);
   RECKON_RETURN_IF_ERROR(numbers);
   for (const SegmentNumber number : *numbers) {
-    const auto file = file_system_.open_file(get_file_name(number), OpenMode::Existing);
+    const auto file = file_system_.open_file(get_segment_file_name(number), OpenMode::Existing);
     RECKON_RETURN_IF_ERROR(file);
     const auto size = (*file)->get_size();
     RECKON_RETURN_IF_ERROR(size);
@@ -109,7 +122,7 @@ Result<void> SegmentTable::truncate_log(LogPosition end) {
   if (get_last_log_segment() <= end.segment) return {};
   for (auto position = segments_.upper_bound(end.segment); position != get_log_segments().end();
        position = segments_.erase(position)) {
-    RECKON_RETURN_IF_ERROR(file_system_.remove_file(get_file_name(position->first)));
+    RECKON_RETURN_IF_ERROR(file_system_.remove_file(get_segment_file_name(position->first)));
     total_bytes_ -= position->second.size_bytes;
   }
   return file_system_.sync_directory();
@@ -147,7 +160,22 @@ void SegmentTable::extend_segment(SegmentNumber number, uint64_t min_size) {
   if (size < min_size) total_bytes_ += min_size - std::exchange(size, min_size);
 }
 
-Task<void> SegmentTable::create_file(SegmentNumber number) {
+Task<void> SegmentTable::reuse_spare(SegmentNumber spare, SegmentNumber number,
+                                     const RecordCodec& codec) {
+  const Result<bool> is_reused = co_await compute_in_background(
+      scheduler_, [&file_system = file_system_, spare, number, codec] {
+        return prepare_spare_file(file_system, spare, number, codec);
+      });
+  if (!is_reused) co_await wait_for_space_or_stop(scheduler_, is_reused.error());
+  segments_[number].is_reused = is_reused.value_or(true);
+  if (segments_[number].is_reused) RECKON_COUNT_EVENT("store_segment_reused");
+}
+
+Task<void> SegmentTable::create_file(SegmentNumber number, const RecordCodec& codec) {
+  if (find_file(number) != nullptr) co_return;
+  if (const std::optional<SegmentNumber> spare = spares_.take_spare(reserve_segment(number))) {
+    co_await reuse_spare(*spare, number, codec);
+  }
   while (find_file(number) == nullptr) {
     const Result<void> created = co_await try_create_file(number, reserve_segment(number));
     has_failed_creation_ = !created;
@@ -169,16 +197,24 @@ void SegmentTable::raise_relocation_segment_count(uint64_t count) {
   relocation_segment_count_ = std::max(relocation_segment_count_, count);
 }
 
-Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
+Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers, bool keeps_spares) {
   std::map<SegmentNumber, std::shared_ptr<File>> files;
   uint64_t byte_count = 0;
   uint64_t retained_bytes = 0;
   SegmentList remaining{.last_log_segment = get_last_log_segment()};
+  std::map<SegmentNumber, uint64_t> spare_sizes;
   for (const SegmentNumber number : numbers) {
     Segment segment = std::move(segments_.extract(number).mapped());
     byte_count += segment.size_bytes;
     if (segment.is_retained) retained_bytes += segment.size_bytes;
-    if (segment.file) files[number] = std::move(segment.file);
+    // A read that is in progress must not get the records of a later segment.
+    const bool is_reusable =
+        !is_relocation_segment(number) && !segment.is_retained && segment.file.use_count() == 1;
+    if (is_reusable && keeps_spares && spare_limits_.max_spare_bytes > 0) {
+      spare_sizes[number] = segment.size_bytes;
+    } else if (segment.file) {
+      files[number] = std::move(segment.file);
+    }
     RECKON_COUNT_EVENT("store_segment_removed");
   }
   for (const auto& [number, segment] : segments_) {
@@ -196,7 +232,19 @@ Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
       });
   if (!removed) scheduler_.stop_with_error(removed.error());
   total_bytes_ -= byte_count;
+  for (const auto& [number, size_bytes] : spare_sizes) spares_.add_spare(number, size_bytes);
+  set_spare_limits(spare_limits_);
   request_space_measurement();
+  // The caller may use the freed space at once.
+  co_await spares_.wait_for_removals();
+}
+
+void SegmentTable::set_spare_limits(SpareLimits limits) {
+  spare_limits_ = limits;
+  if (spares_.get_size_bytes() == 0) return;
+  const uint64_t max_total_bytes = std::min(limits.max_total_bytes, get_usable_bytes());
+  const uint64_t free_bytes = max_total_bytes - std::min(max_total_bytes, get_usage().used_bytes);
+  spares_.remove_excess(std::min(limits.max_spare_bytes, free_bytes));
 }
 
 // XFS doubles the allocation of a file that a write extends, until the file is truncated.
@@ -237,7 +285,7 @@ Task<void> SegmentTable::check_files() {
         {ErrorCode::IoError,
          fmt::format("{} was removed or replaced while in use; restore or mount the data "
                      "directory, or start the node to copy its objects from the other nodes",
-                     (options_.directory / get_file_name(number)).string())});
+                     (options_.directory / get_segment_file_name(number)).string())});
   }
 }
 
@@ -310,7 +358,7 @@ void SegmentTable::set_disk_space(const DiskSpace& space, uint64_t used_bytes) {
 }
 
 uint64_t SegmentTable::count_allocated_bytes() const {
-  uint64_t byte_count = index_.get_disk_bytes();
+  uint64_t byte_count = index_.get_disk_bytes() + spares_.get_size_bytes();
   for (const auto& [number, segment] : segments_) {
     if (segment.file) byte_count += segment.size_bytes;
   }
@@ -323,6 +371,7 @@ Task<void> SegmentTable::measure_space() {
       scheduler_, [&file_system = file_system_] { return file_system.get_space(); });
   if (!space) co_return scheduler_.stop_with_error(space.error());
   set_disk_space(*space, std::min(initial_bytes, count_allocated_bytes()));
+  set_spare_limits(spare_limits_);
   // Another program may free space while this store is idle.
   if (get_usage().is_full) request_space_measurement();
   co_await sleep_for(scheduler_, kSpacePollInterval);

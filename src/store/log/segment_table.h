@@ -11,12 +11,15 @@
 #include "runtime/space_wait.h"
 #include "store/log/index_space.h"
 #include "store/log/log_record.h"
+#include "store/log/spare_segments.h"
 #include "store/store.h"
 #include "store/store_options.h"
 
 namespace reckon {
 
 inline constexpr std::string_view kSegmentFilePrefix = "segment-";
+
+std::string get_segment_file_name(SegmentNumber number);
 
 struct Segment {
   // Null until the file has been created, and if it was missing when the store was opened.
@@ -26,6 +29,15 @@ struct Segment {
   uint64_t live_bytes = 0;
   // The file has another link, as in the quarantine, so its removal frees no space.
   bool is_retained = false;
+  // The file was a spare, so its unwritten part holds the records of an earlier segment.
+  bool is_reused = false;
+};
+
+// The disk space that SpareSegments may take. StoreUsage counts it as free.
+struct SpareLimits {
+  uint64_t max_spare_bytes = 0;
+  // Of the spares and StoreUsage::used_bytes.
+  uint64_t max_total_bytes = 0;
 };
 
 // The segment files of the log and of the RelocationLog, and the accounting of disk space.
@@ -57,11 +69,13 @@ class SegmentTable {
   // Returns the size of segment `number`. If it is new, chooses a size and charges its space.
   uint64_t reserve_segment(SegmentNumber number);
   void extend_segment(SegmentNumber number, uint64_t min_size);
-  // Durably creates and preallocates the file of segment `number`, unless it exists.
-  Task<void> create_file(SegmentNumber number);
+  // Durably creates and preallocates the file of log segment `number`, unless it exists. Prefers a
+  // spare, and starts it with an end marker of `codec`.
+  Task<void> create_file(SegmentNumber number, const RecordCodec& codec);
+  bool is_reused(SegmentNumber number) const { return segments_.at(number).is_reused; }
   // Returns whether create_file() is waiting for free space.
   bool has_failed_creation() const { return has_failed_creation_; }
-  // Makes one such attempt, with `size` bytes of preallocation.
+  // Makes one attempt to create a new file, with `size` bytes of preallocation.
   Task<Result<void>> try_create_file(SegmentNumber number, uint64_t size);
   // No number is used twice, because the quarantine may have a link of that name.
   SegmentNumber allocate_relocation_number() {
@@ -70,7 +84,10 @@ class SegmentTable {
   // Counts the removed segments too.
   uint64_t get_relocation_segment_count() const { return relocation_segment_count_; }
   void raise_relocation_segment_count(uint64_t count);
-  Task<void> remove_segments(std::vector<SegmentNumber> numbers);
+  // With `keeps_spares`, files remain as spares within the limits.
+  Task<void> remove_segments(std::vector<SegmentNumber> numbers, bool keeps_spares = false);
+  // Starts removing the spares that exceed `limits`.
+  void set_spare_limits(SpareLimits limits);
   // Frees what the file system has allocated beyond the end of a segment that gets no more writes.
   void trim_file(SegmentNumber number);
   // Empties the file of a segment that has had no write. Its writes then extend it.
@@ -97,6 +114,7 @@ class SegmentTable {
 
  private:
   Result<void> evict_last_files();
+  Task<void> reuse_spare(SegmentNumber spare, SegmentNumber number, const RecordCodec& codec);
   uint64_t compute_segment_size(uint64_t divisor) const;
   void set_disk_space(const DiskSpace& space, uint64_t used_bytes);
   uint64_t count_allocated_bytes() const;
@@ -107,6 +125,8 @@ class SegmentTable {
   const IndexSpace& index_;
   const StoreOptions& options_;
   Segments segments_;
+  SpareSegments spares_;
+  SpareLimits spare_limits_;
   uint64_t relocation_segment_count_ = 0;
   uint64_t total_bytes_ = 0;
   uint64_t live_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "store/index/index_key.h"
+#include "store/store_files.h"
 
 namespace reckon {
 namespace {
@@ -157,7 +158,10 @@ Task<void> Checkpointer::write_checkpoint() {
   scheduler_.run_in_background([write_index] { *write_index = nullptr; }, [] {});
 
   if (!unused_segments.empty()) {
-    co_await state_.segments.remove_segments(std::move(unused_segments));
+    // `node extract` of an earlier release takes the old records in a reused file for damage.
+    const bool keeps_spares = co_await has_feature_level(
+        scheduler_, state_.file_system, state_.feature_level, kRelease05FeatureLevel);
+    co_await state_.segments.remove_segments(std::move(unused_segments), keeps_spares);
   }
   is_running_ = false;
   for (Callback<>& on_finished : std::exchange(waiters_, {})) on_finished();

@@ -11,7 +11,7 @@ constexpr Duration kCheckInterval = 50ms;
 constexpr uint64_t kWriterSharePercent = 75;
 // Fewer copies wait for the next write or checkpoint, because the padding of a write is garbage.
 constexpr uint64_t kMinCopyWriteSize = 64 * File::kSectorSize;
-// For the zero fill of the log, and the checkpoint that removes a repaired segment.
+// For the padding of the repairs, and the checkpoint that removes a repaired segment.
 constexpr uint64_t kRepairMarginBytes = 512 * kKiB;
 // A verified segment is read twice, and each pass credits writers with a part of its garbage.
 constexpr uint64_t kVerifiedPassCount = 2;
@@ -81,6 +81,7 @@ Task<bool> Compactor::reclaim_space() {
   const SegmentSurvey survey = survey_segments();
   removal_task_.request_run();
   admission_bytes_ = budget.admission_bytes;
+  state_.segments.set_spare_limits(budget.spare_limits);
   if (budget.is_index_merge_due && merged_checkpoint_count_ != state_.statistics.checkpoint_count) {
     co_await merge_index();
     co_return true;
@@ -253,6 +254,7 @@ Task<void> Compactor::remove_unused_segments() {
 void Compactor::update_throttle(uint64_t freed_bytes) {
   const SpaceBudget budget = compute_space_budget(state_);
   const uint64_t used_bytes = get_used_bytes();
+  state_.segments.set_spare_limits(budget.spare_limits);
   is_reserve_exhausted_ = used_bytes > state_.segments.get_deletion_limit_bytes();
   if (used_bytes <= budget.throttle_bytes) return throttle_.stop_throttling();
   // After many deletions the use is far above the budget, and writers must still proceed.

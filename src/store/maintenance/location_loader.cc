@@ -87,14 +87,9 @@ void LocationLoader::add_scanned_row(std::string_view row_key, std::string_view 
 
 // An earlier release would change the object rows without the table's rows.
 Task<bool> LocationLoader::can_save_table() {
-  if (state_.feature_level < kRelease05FeatureLevel) {
-    const Result<FeatureLevel> level = co_await compute_in_background(
-        scheduler_,
-        [&file_system = state_.file_system] { return read_feature_level(file_system); });
-    state_.feature_level = level.value_or(state_.feature_level);
-  }
-  co_return state_.feature_level >= kRelease05FeatureLevel && !state_.rebuild_space_bytes &&
-      !state_.segments.get_usage().is_full;
+  const bool has_level = co_await has_feature_level(scheduler_, state_.file_system,
+                                                    state_.feature_level, kRelease05FeatureLevel);
+  co_return has_level && !state_.rebuild_space_bytes && !state_.segments.get_usage().is_full;
 }
 
 Task<void> LocationLoader::save_partitions() {

@@ -56,6 +56,12 @@ SpaceBudget compute_space_budget(const StoreState& state) {
   budget.removal_wait_bytes = limit - margin;
   budget.removal_batch_bytes = margin;
   budget.min_garbage_bytes = tolerated_garbage / 2;
+  // One removal frees a little more than a margin.
+  budget.spare_limits = {.max_spare_bytes = 2 * margin, .max_total_bytes = budget.admission_bytes};
+  // A small store may exceed the preferred limit, but spares must not be the cause.
+  if (budget.compaction_bytes < preferred_limit) {
+    budget.spare_limits.max_total_bytes = std::min(budget.admission_bytes, preferred_limit);
+  }
   return budget;
 }
 

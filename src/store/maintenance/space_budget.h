@@ -19,6 +19,7 @@ struct SpaceBudget {
   uint64_t removal_batch_bytes = 0;
   // With less garbage than this, compaction would copy too much for each byte that it frees.
   uint64_t min_garbage_bytes = 0;
+  SpareLimits spare_limits;
   // Deletes and compaction add index rows, and only a merge frees those that they replace.
   bool is_index_merge_due = false;
 };

@@ -58,6 +58,8 @@ TEST_F(RelocationTest, LongLivedObjectsAreCopiedAboutOnce) {
 TEST_F(RelocationTest, ExtractionTellsCompactedSegmentsFromDeletedAndTruncatedOnes) {
   ASSERT_TRUE(restart_store());
   const std::vector<StoredObject> kept = put_short_lived_objects(*this, 400);
+  // Only an idle log marks its end in a reused file.
+  run_for(2 * options.summary_delay);
   machine.crash(CrashMode::Kill);
   machine.start_process();
   FileSystem& file_system = machine.get_process().get_file_system();
