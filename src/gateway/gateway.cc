@@ -36,7 +36,9 @@ uint32_t apply_descriptor_limit(const GatewayOptions& options, size_t node_count
 class ThreadedGateway final : public Gateway, private net::Listener::Handler {
  public:
   ThreadedGateway(EventLoop& loop, const ClientConfig& config, const GatewayOptions& options)
-      : loop_(loop), config_(config), shared_{options} {}
+      : loop_(loop), config_(config), shared_{options} {
+    shared_.md5_pool = &md5_pool_;
+  }
 
   ~ThreadedGateway() override {
     listener_.reset();
@@ -137,6 +139,8 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
                           options_.cluster_timeout};
 
   std::deque<Worker> workers_;
+  // Its threads post to the loops of `workers_`, so it is destroyed first.
+  Md5Pool md5_pool_{options_.thread_count};
   std::optional<net::Listener> listener_;
   uint64_t accepted_count_ = 0;
   TaskScope tasks_;

@@ -9,6 +9,7 @@
 #include "gateway/body_scheduler.h"
 #include "gateway/gateway_options.h"
 #include "gateway/payload/commit_queue.h"
+#include "gateway/payload/payload_checksums.h"
 #include "gateway/payload/transfer_cache.h"
 #include "gateway/payload/upload_history.h"
 #include "gateway/user_router.h"
@@ -32,6 +33,8 @@ struct SharedState {
   TransferCache transfers{options.cache_size_bytes};
   CommitQueue commits;
   UploadHistory uploads;
+  // Null in a simulation, which has no threads.
+  Md5Pool* md5_pool = nullptr;
   std::atomic<uint32_t> connection_count = 0;
 };
 
@@ -54,6 +57,7 @@ struct Services {
   LeaderConnection& leader;
   // Runs its argument on `loop`. Any thread may call it.
   std::function<void(Callback<>)> post_callback;
+  HashThreads hash_threads{loop, shared.md5_pool, post_callback};
   FairScheduler scheduler{get_scheduler_options(), loop};
   BodyScheduler bodies{loop};
   absl::node_hash_map<std::string, UserRouter> user_routers;

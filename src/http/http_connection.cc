@@ -1,10 +1,11 @@
 #include "http/http_connection.h"
 
 #include <boost/beast/core/flat_static_buffer.hpp>
-#include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <cstring>
 
+#include "common/assertion.h"
 #include "http/text_encoding.h"
 
 namespace reckon {
@@ -79,11 +80,38 @@ HttpResult<HttpRequest> convert_head(const http::request_header<>& head) {
   return request;
 }
 
+// As http::buffer_body, but input that was received in the free space is not copied.
+struct InPlaceBody {
+  // The free space.
+  using value_type = std::span<char>;
+
+  // NOLINTNEXTLINE(readability-identifier-naming): Beast requires this name.
+  struct reader {
+    template <bool kIsRequest, typename Fields>
+    reader(http::header<kIsRequest, Fields>& /*head*/, value_type& body) : free_space(body) {}
+    static void init(const boost::optional<uint64_t>& /*size*/, boost::beast::error_code& error) {
+      error = {};
+    }
+    static void finish(boost::beast::error_code& error) { error = {}; }
+
+    size_t put(boost::asio::const_buffer input, boost::beast::error_code& error) {
+      const size_t size = std::min(input.size(), free_space.size());
+      if (size > 0 && input.data() != free_space.data())
+        std::memcpy(free_space.data(), input.data(), size);
+      free_space = free_space.subspan(size);
+      error = size < input.size() ? http::error::need_buffer : boost::beast::error_code();
+      return size;
+    }
+
+    value_type& free_space;
+  };
+};
+
 }  // namespace
 
 struct HttpConnection::Parser {
   boost::beast::flat_static_buffer<kMaxHeadSize> input;
-  std::optional<http::request_parser<http::buffer_body>> request;
+  std::optional<http::request_parser<InPlaceBody>> request;
 };
 
 HttpConnection::HttpConnection(ClientSocket& socket, uint64_t id)
@@ -91,23 +119,47 @@ HttpConnection::HttpConnection(ClientSocket& socket, uint64_t id)
 
 HttpConnection::~HttpConnection() = default;
 
-Task<HttpResult<void>> HttpConnection::receive_input() {
-  auto& input = parser_->input;
-  if (input.size() == kMaxHeadSize) co_return make_head_size_error();
-  const auto space = input.prepare(kMaxHeadSize - input.size());
-  const Result<size_t> size =
-      co_await socket_.read_some({static_cast<char*>(space.data()), space.size()});
+Task<HttpResult<size_t>> HttpConnection::receive_data(std::span<char> buffer) {
+  const Result<size_t> size = co_await socket_.read_some(buffer);
   if (!size) {
     co_return make_http_error(
         size.error().code == ErrorCode::Timeout ? kRequestTimeout : kIncompleteBody, "{}",
         size.error().message);
   }
-  input.commit(*size);
-  last_read_size_ = *size;
   ungated_input_bytes_ += *size;
   if (transfer_gate_ && ungated_input_bytes_ >= kMinGatedSize) {
     co_await transfer_gate_(std::exchange(ungated_input_bytes_, 0));
   }
+  co_return *size;
+}
+
+Task<HttpResult<void>> HttpConnection::receive_input() {
+  auto& input = parser_->input;
+  if (input.size() == kMaxHeadSize) co_return make_head_size_error();
+  const auto space = input.prepare(kMaxHeadSize - input.size());
+  const HttpResult<size_t> size =
+      co_await receive_data({static_cast<char*>(space.data()), space.size()});
+  RECKON_CO_RETURN_IF_ERROR(size);
+  input.commit(*size);
+  last_read_size_ = *size;
+  co_return {};
+}
+
+// The end of a body passes through the parser's input, so that its read also shows whether a
+// further request has arrived.
+Task<HttpResult<void>> HttpConnection::advance_body() {
+  auto& parser = *parser_->request;
+  const uint64_t remaining_size = parser.content_length_remaining().value_or(0);
+  if (parser_->input.size() > 0 || remaining_size < kMaxHeadSize)
+    co_return co_await advance_parser();
+  const std::span<char> free_space = parser.get().body();
+  const HttpResult<size_t> size = co_await receive_data(
+      free_space.first(std::min({free_space.size(), remaining_size - 1, kMaxGatedSize})));
+  RECKON_CO_RETURN_IF_ERROR(size);
+  boost::beast::error_code error;
+  const size_t parsed_size = parser.put(boost::asio::const_buffer(free_space.data(), *size), error);
+  RECKON_ASSERT(parsed_size == *size, "the parser refused a body of known size: {}",
+                error.message());
   co_return {};
 }
 
@@ -204,11 +256,11 @@ Task<HttpResult<Bytes>> HttpConnection::read_piece() {
   const auto buffer = std::make_shared_for_overwrite<char[]>(capacity);
   auto& free_space = parser.get().body();
   free_space = {buffer.get(), capacity};
-  while (free_space.size > 0 && !parser.is_done()) {
-    RECKON_CO_RETURN_IF_ERROR(co_await advance_parser());
+  while (!free_space.empty() && !parser.is_done()) {
+    RECKON_CO_RETURN_IF_ERROR(co_await advance_body());
   }
-  body_bytes_ += capacity - free_space.size;
-  co_return Bytes(buffer, {buffer.get(), capacity - free_space.size});
+  body_bytes_ += capacity - free_space.size();
+  co_return Bytes(buffer, {buffer.get(), capacity - free_space.size()});
 }
 
 std::string HttpConnection::format_head(const HttpResponse& response) const {

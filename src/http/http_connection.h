@@ -45,11 +45,14 @@ class HttpConnection final : public ByteSource {
   // Keeps Boost.Beast out of this header.
   struct Parser;
 
+  Task<HttpResult<size_t>> receive_data(std::span<char> buffer);
   Task<HttpResult<void>> receive_input();
   Task<HttpResult<void>> skip_empty_lines();
   MonotonicTime get_arrival_time() const;
   // Runs the parser once, and receives more input if it needs some.
   Task<HttpResult<void>> advance_parser();
+  // The same, but receives a body of known size directly in the free space of the current piece.
+  Task<HttpResult<void>> advance_body();
   std::string format_head(const HttpResponse& response) const;
   void check_request_end();
   Task<void> finish_started_response(const HttpResponse& response);

@@ -80,17 +80,36 @@ S3Result<void> PayloadChecksums::require_checksum(const std::string& header_name
                          checksum_name_);
 }
 
-Task<void> PayloadChecksums::add_data(Scheduler& scheduler, Bytes data) {
+Task<void> PayloadChecksums::add_data(const HashThreads& threads, Bytes data) {
   co_await wait_for_hashers();
   for (const Check* check : {&md5_, &content_sha256_, &checksum_}) {
     if (!check->hasher) continue;
     if (data.size() < kMinBackgroundSize || !check->hasher->is_slow()) {
       check->hasher->add_data(data.view());
+    } else if (check == &md5_ && threads.md5_pool != nullptr) {
+      submit_md5(threads, data);
     } else {
-      scheduler.run_in_background([hasher = check->hasher, data] { hasher->add_data(data.view()); },
-                                  running_hashers_.emplace_back().get_callback());
+      threads.loop.run_in_background(
+          [hasher = check->hasher, data] { hasher->add_data(data.view()); },
+          running_hashers_.emplace_back().get_callback());
     }
   }
+}
+
+void PayloadChecksums::submit_md5(const HashThreads& threads, const Bytes& data) {
+  // A delay of each piece would limit the rate of a long upload.
+  const bool may_wait = upload_registration_ == nullptr;
+  if (may_wait) upload_registration_ = threads.md5_pool->register_upload();
+  // Keeps the input alive even if the upload is abandoned.
+  Callback<> on_done = [hasher = md5_hasher_, data,
+                        set_done = running_hashers_.emplace_back().get_callback()]() mutable {
+    set_done();
+  };
+  threads.md5_pool->submit(
+      md5_hasher_->stage_data(data.view()), may_wait,
+      [post_callback = threads.post_callback, on_done = std::move(on_done)]() mutable {
+        post_callback(std::move(on_done));
+      });
 }
 
 Task<void> PayloadChecksums::wait_for_hashers() {

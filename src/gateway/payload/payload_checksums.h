@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/s3/digest.h"
+#include "gateway/payload/md5_pool.h"
 #include "gateway/s3/s3_error.h"
 #include "http/http_message.h"
 #include "runtime/task.h"
@@ -23,6 +23,15 @@ struct PayloadDigests {
   std::optional<FieldList::Field> checksum;
 };
 
+// Where the large pieces of one event loop's payloads are hashed.
+struct HashThreads {
+  Scheduler& loop;
+  // If null, MD5 runs on the loop's background threads, as the other hashes do.
+  Md5Pool* md5_pool = nullptr;
+  // Runs its argument on `loop`. Any thread may call it.
+  std::function<void(Callback<>)> post_callback;
+};
+
 // Computes the MD5 of a payload, and verifies Content-MD5, x-amz-content-sha256 and
 // x-amz-checksum-*.
 class PayloadChecksums {
@@ -35,7 +44,7 @@ class PayloadChecksums {
 
   // Large `data` is hashed on background threads, one for each checksum, and this returns before
   // they finish. Call wait_for_hashers() before verify_digests().
-  Task<void> add_data(Scheduler& scheduler, Bytes data);
+  Task<void> add_data(const HashThreads& threads, Bytes data);
   Task<void> wait_for_hashers();
   S3Result<PayloadDigests> verify_digests(const FieldList& trailers);
 
@@ -47,8 +56,12 @@ class PayloadChecksums {
   };
 
   S3Result<void> select_checksum(const FieldList& headers);
+  void submit_md5(const HashThreads& threads, const Bytes& data);
 
-  Check md5_{Hasher::create("md5")};
+  std::shared_ptr<Md5Hasher> md5_hasher_ = std::make_shared<Md5Hasher>();
+  Check md5_{md5_hasher_};
+  // Set by the first submit_md5().
+  std::shared_ptr<const void> upload_registration_;
   Check content_sha256_;
   Check checksum_;
   std::string checksum_name_;

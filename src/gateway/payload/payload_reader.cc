@@ -3,10 +3,10 @@
 namespace reckon::gateway {
 
 S3Result<PayloadReader> PayloadReader::open(const Input& input, PayloadLimit limit,
-                                            Reservation memory, Scheduler& scheduler) {
+                                            Reservation memory, const HashThreads& threads) {
   S3Result<PayloadChecksums> checksums = PayloadChecksums::create(input.headers);
   RECKON_RETURN_IF_ERROR(checksums);
-  PayloadReader reader(input, limit, std::move(memory), scheduler, std::move(*checksums));
+  PayloadReader reader(input, limit, std::move(memory), threads, std::move(*checksums));
   RECKON_RETURN_IF_ERROR(reader.select_decoder(input));
   RECKON_RETURN_IF_ERROR(reader.check_size_limit(reader.declared_size_.value_or(0)));
   return reader;
@@ -52,7 +52,7 @@ Task<HttpResult<Bytes>> PayloadReader::read_piece() {
     if (input->empty()) break;
     HttpResult<Bytes> piece = decode_piece(std::move(*input));
     RECKON_CO_RETURN_IF_ERROR(piece);
-    co_await checksums_.add_data(*scheduler_, *piece);
+    co_await checksums_.add_data(*hash_threads_, *piece);
     if (!piece->empty()) co_return piece;
   }
   co_await checksums_.wait_for_hashers();

@@ -26,7 +26,7 @@ class PayloadReader final : public ByteSource {
   };
 
   static S3Result<PayloadReader> open(const Input& input, PayloadLimit limit, Reservation memory,
-                                      Scheduler& scheduler);
+                                      const HashThreads& threads);
 
   S3Result<void> require_checksum(const std::string& header_name) {
     return checksums_.require_checksum(header_name);
@@ -37,9 +37,9 @@ class PayloadReader final : public ByteSource {
   const PayloadDigests& get_digests() const { return digests_; }
 
  private:
-  PayloadReader(const Input& input, PayloadLimit limit, Reservation memory, Scheduler& scheduler,
-                PayloadChecksums checksums)
-      : scheduler_(&scheduler),
+  PayloadReader(const Input& input, PayloadLimit limit, Reservation memory,
+                const HashThreads& threads, PayloadChecksums checksums)
+      : hash_threads_(&threads),
         source_(&input.source),
         limit_(limit),
         reservation_(std::move(memory)),
@@ -51,7 +51,7 @@ class PayloadReader final : public ByteSource {
   HttpResult<Bytes> decode_piece(Bytes piece);
   S3Result<void> verify_payload();
 
-  Scheduler* scheduler_;
+  const HashThreads* hash_threads_;
   ByteSource* source_;
   PayloadLimit limit_;
   // Covers the pieces that the caller still holds.

@@ -33,7 +33,7 @@ Task<S3Result<ObjectStat>> stat_with_computed_md5(const S3Request& request) {
   const uint64_t size_bytes = object->stat.size_bytes;
   S3Result<PayloadReader> payload =
       PayloadReader::open({*object->content, size_bytes, {}, {}}, {size_bytes, kInternalError},
-                          request.create_memory_reservation(), request.services.loop);
+                          request.create_memory_reservation(), request.services.hash_threads);
   RECKON_CO_RETURN_IF_ERROR(payload);
   while (true) {
     const HttpResult<Bytes> piece = co_await payload->read_piece();

@@ -194,9 +194,9 @@ Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
       std::move(object->content),
       AccessGrant(request.services.loop, request.services.shared.directory, request.identity,
                   Permission::Read, bucket_name, path->key));
-  S3Result<PayloadReader> payload =
-      PayloadReader::open({*object->content, range->resolve(size_bytes).length, {}, {}},
-                          kObjectLimit, request.create_memory_reservation(), request.services.loop);
+  S3Result<PayloadReader> payload = PayloadReader::open(
+      {*object->content, range->resolve(size_bytes).length, {}, {}}, kObjectLimit,
+      request.create_memory_reservation(), request.services.hash_threads);
   RECKON_CO_RETURN_IF_ERROR(payload);
   co_return CopySource{*path, std::move(*object), std::move(*payload)};
 }

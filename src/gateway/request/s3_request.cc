@@ -26,7 +26,7 @@ S3Result<uint32_t> S3Request::parse_part_number() const {
 S3Result<PayloadReader> S3Request::open_payload(PayloadLimit limit,
                                                 const FieldList& headers) const {
   return PayloadReader::open({body, http.body_size, headers, identity.verifier}, limit,
-                             create_memory_reservation(), services.loop);
+                             create_memory_reservation(), services.hash_threads);
 }
 
 Task<S3Result<std::string>> S3Request::read_document(const FieldList& headers) const {

@@ -6,6 +6,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/assertion.h"
+#include "gateway/s3/md5.h"
 #include "gateway/s3/reflected_crc.h"
 #include "http/openssl_pointer.h"
 
@@ -83,10 +84,9 @@ auto create_hmac_context() {
 
 std::unique_ptr<Hasher> Hasher::create(std::string_view algorithm) {
   // Fetching an algorithm takes a process-wide lock, so it is done once.
-  static const auto md5 = fetch_algorithm("MD5");
   static const auto sha1 = fetch_algorithm("SHA1");
   static const auto sha256 = fetch_algorithm("SHA256");
-  if (algorithm == "md5") return std::make_unique<OpenSslHasher>(md5.get());
+  if (algorithm == "md5") return std::make_unique<Md5Hasher>();
   if (algorithm == "sha1") return std::make_unique<OpenSslHasher>(sha1.get());
   if (algorithm == "sha256") return std::make_unique<OpenSslHasher>(sha256.get());
   if (algorithm == "crc32") return std::make_unique<CrcHasher<Crc32>>();

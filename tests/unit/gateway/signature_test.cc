@@ -118,8 +118,9 @@ S3Result<std::string> read_payload(const FieldList& headers,
   SplitSource source(body, piece_size);
   FairBudget memory("memory", kGiB);
   EventLoop loop;
+  const HashThreads threads{loop};
   auto reader = PayloadReader::open({source, {}, headers, verifier}, {kMiB, kEntityTooLarge},
-                                    {memory, {}}, loop);
+                                    {memory, {}}, threads);
   RECKON_RETURN_IF_ERROR(reader);
   std::optional<S3Result<std::string>> content;
   TaskScope tasks;
