@@ -78,7 +78,7 @@ def main() -> None:
     parser.add_argument("--program", default=RECKON, help="of the gateway")
     parser.add_argument("--readers", type=int, default=10_000)
     parser.add_argument("--objects", type=int, default=200)
-    parser.add_argument("--size-mib", type=int, default=4)
+    parser.add_argument("--size", type=int, default=4 * MIB, help="in bytes")
     parser.add_argument("--rate", type=int, default=8192)
     parser.add_argument("--duration", type=int, default=20, help="in seconds")
     arguments = parser.parse_args()
@@ -91,7 +91,7 @@ def main() -> None:
         s3 = system.create_client("publisher", key["secret_access_key"])
         s3.put_bucket_acl(Bucket="default", ACL="public-read")
         contents = {name: os.urandom(size) for name, size in FAST_SIZES.items()}
-        slow_content = os.urandom(arguments.size_mib * MIB)
+        slow_content = os.urandom(arguments.size)
         objects = contents | dict.fromkeys(map(str, range(arguments.objects)), slow_content)
         for name, content in objects.items():
             s3.put_object(Bucket="default", Key=name, Body=content)

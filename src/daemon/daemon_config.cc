@@ -129,11 +129,14 @@ gateway::GatewayOptions read_gateway_options(ConfigReader& reader) {
   read_positive(reader, "gateway.client_timeout", options.client_timeout);
   reader.read("gateway.slow_request_threshold", options.slow_request_threshold);
   read_positive_size(reader, "gateway.memory_limit", options.memory_limit_bytes);
+  options.cache_size_bytes = options.memory_limit_bytes / 2;
   reader.read_size("gateway.cache_size", options.cache_size_bytes);
   if (options.cache_size_bytes > options.memory_limit_bytes / 2) {
     reader.reject("gateway.cache_size", "must be at most half of gateway.memory_limit");
   }
   reader.read_size("gateway.max_shared_size", options.max_shared_size_bytes);
+  reader.read("gateway.spill_directory", options.spill_directory);
+  reader.read_size("gateway.spill_limit", options.spill_limit_bytes);
   reader.read("gateway.bucket_pg_count", options.bucket_pg_count);
   read_positive(reader, "gateway.bucket_replica_count", options.bucket_replica_count);
   if (options.bucket_replica_count > kMaxReplicaCount) {

@@ -34,6 +34,7 @@ uint64_t FairBudget::get_charge(size_t id) const {
 
 S3Result<void> FairBudget::add_charge(const Account& account, uint64_t held_amount,
                                       uint64_t increase) {
+  if (reclaim_) reclaim_(increase);
   const std::lock_guard lock(mutex_);
   uint64_t allowance =
       compute_allowance(limit_ - used_amount_, get_charge(account.user), held_amount);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <utility>
@@ -37,6 +38,11 @@ class FairBudget {
 
   // Requires that nothing is reserved, and that no other thread uses this object yet.
   void set_limit(uint64_t limit) { limit_ = limit; }
+  // `reclaim` runs before each counted reservation grows, with the increase. It may end others. The
+  // requirement is the same.
+  void set_reclaimer(std::function<void(uint64_t increase)> reclaim) {
+    reclaim_ = std::move(reclaim);
+  }
   uint64_t get_used_amount() const;
 
  private:
@@ -52,6 +58,7 @@ class FairBudget {
   const std::string_view setting_name_;
   uint64_t limit_;
   const uint64_t max_uncounted_amount_;
+  std::function<void(uint64_t)> reclaim_;
   mutable std::mutex mutex_;
   uint64_t used_amount_ = 0;
   // By Account::user and Account::client. No value is 0.

@@ -48,6 +48,8 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
     const auto have_finished = std::make_shared<bool>(false);
     const std::jthread joiner([this, have_finished] {
       for (Worker& worker : workers_) worker.join_thread();
+      // Its threads post to the loops of the workers.
+      if (spill_file_) spill_file_->wait_until_idle();
       loop_.post([have_finished] { *have_finished = true; });
     });
     loop_.run_until([&] { return *have_finished; });
@@ -56,6 +58,7 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
 
   Result<void> start_serving() {
     RECKON_RETURN_IF_ERROR(certificates_.load_changed_files());
+    create_spill_file();
     // The kernel must not end a connection with a closed window before ClientSocket does.
     Result<FileDescriptor> socket = net::open_listening_socket(
         options_.listen_address,
@@ -84,6 +87,9 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
     metrics.add_gauge("reckon_gateway_reserved_bytes",
                       "Memory reserved for transfers and the cache.",
                       shared_.memory.get_used_amount());
+    metrics.add_gauge("reckon_gateway_spilled_bytes",
+                      "Content of stalled downloads that is on disk.",
+                      spill_file_ ? spill_file_->get_used_size() : 0);
     metrics.add_gauge("reckon_gateway_directory_age_seconds",
                       "Time since the monitors confirmed the keys and buckets.",
                       poller_.get_directory_age() / 1.0s);
@@ -99,6 +105,16 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
         forward_result(std::move(task), [&](Result<void> value) { result = std::move(value); }));
     loop_.run_until([&] { return result.has_value(); });
     return result.value_or(make_error(ErrorCode::Unavailable, "the event loop has failed"));
+  }
+
+  // A gateway also runs on a read-only file system.
+  void create_spill_file() {
+    if (options_.spill_limit_bytes == 0) return;
+    auto file = SpillFile::create(options_.spill_directory, options_.spill_limit_bytes);
+    if (!file)
+      return spdlog::warn("{}; stalled downloads will stay in memory", file.error().message);
+    spill_file_ = std::move(*file);
+    shared_.spill_file = spill_file_.get();
   }
 
   Task<void> reload_certificates() {
@@ -138,6 +154,7 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
                           make_gateway_name(options_, loop_.generate_random()),
                           options_.cluster_timeout};
 
+  std::unique_ptr<SpillFile> spill_file_;
   std::deque<Worker> workers_;
   // Its threads post to the loops of `workers_`, so it is destroyed first.
   Md5Pool md5_pool_{options_.thread_count};

@@ -23,8 +23,10 @@ struct GatewayOptions {
 
   // Covers the buffers of all transfers, and the cache.
   uint64_t memory_limit_bytes = 2 * kGiB;
-  uint64_t cache_size_bytes = 256 * kMiB;
+  uint64_t cache_size_bytes = memory_limit_bytes / 2;
   uint64_t max_shared_size_bytes = 32 * kMiB;
+  std::string spill_directory = "/var/tmp";
+  uint64_t spill_limit_bytes = 20 * kGiB;
 
   // 0 lets the monitors choose.
   uint32_t bucket_pg_count = 0;

@@ -10,6 +10,7 @@
 #include "gateway/gateway_options.h"
 #include "gateway/payload/commit_queue.h"
 #include "gateway/payload/payload_checksums.h"
+#include "gateway/payload/spill_file.h"
 #include "gateway/payload/transfer_cache.h"
 #include "gateway/payload/upload_history.h"
 #include "gateway/user_router.h"
@@ -18,11 +19,10 @@ namespace reckon::gateway {
 
 // What all threads of a gateway share.
 struct SharedState {
-  // Returns whether transfers have taken a quarter of the memory that the cache leaves them.
-  bool is_memory_scarce() const {
-    return memory.get_used_amount() >
-           options.cache_size_bytes + (options.memory_limit_bytes - options.cache_size_bytes) / 4;
-  }
+  explicit SharedState(GatewayOptions gateway_options);
+
+  // Returns whether transfers have taken a quarter of the memory that the cache must leave them.
+  bool is_memory_scarce() const;
 
   // Constant once the workers have started.
   GatewayOptions options;
@@ -33,9 +33,16 @@ struct SharedState {
   TransferCache transfers{options.cache_size_bytes};
   CommitQueue commits;
   UploadHistory uploads;
-  // Null in a simulation, which has no threads.
+  // Both are null in a simulation, which has no threads. The second is also null if it is disabled.
   Md5Pool* md5_pool = nullptr;
+  SpillFile* spill_file = nullptr;
   std::atomic<uint32_t> connection_count = 0;
+
+ private:
+  // The cache keeps this much however scarce memory is.
+  uint64_t get_min_cache_size() const;
+  // Evicts what the cache may not keep once transfers have taken `increase` more bytes.
+  void shrink_cache(uint64_t increase);
 };
 
 inline std::string_view get_user_name(const AccessKey* key) {
@@ -49,6 +56,15 @@ struct Services {
   UserRouter& get_user_router(const AccessKey* key) {
     const std::string name(get_user_name(key));
     return user_routers.try_emplace(name, client.get_router(), scheduler, name).first->second;
+  }
+  // Returns a callback for any thread, which completes `future` on `loop`.
+  template <typename Value>
+  Callback<Value> bind_to_loop(const Future<Value>& future) {
+    return [this, set_result = future.get_callback()](Value result) mutable {
+      post_callback([set_result = std::move(set_result), result = std::move(result)]() mutable {
+        set_result(std::move(result));
+      });
+    };
   }
 
   SharedState& shared;

@@ -16,7 +16,7 @@ namespace {
 
 constexpr uint64_t kMinSizePerTimeout = 64 * kKiB;
 constexpr Duration kMinPauseDuration = 10ms;
-constexpr Duration kOutputStallDuration = 1s;
+constexpr Duration kOutputRetryInterval = 1s;
 // Otherwise the kernel takes up to 4 MiB for each stalled reader.
 constexpr int kMaxUnsentSize = 128 * kKiB;
 
@@ -94,7 +94,8 @@ Task<Result<size_t>> ClientSocket::read_some(std::span<char> buffer) {
 }
 
 ClientSocket::Output ClientSocket::create_output(const StallHandler* handler) const {
-  return {.handler = handler, .stall_time = total_wait_time_ + kOutputStallDuration};
+  return {.handler = handler,
+          .stall_time = total_wait_time_ + (handler != nullptr ? handler->stall_duration : 0s)};
 }
 
 Task<Result<void>> ClientSocket::write_output(Output& output) {
@@ -138,7 +139,9 @@ Task<Result<void>> ClientSocket::wait_for_output(Output& output, uint32_t event)
     std::exchange(output.handler, nullptr)->release_data(output.written_size + output.data.size());
   }
   // EPOLLOUT needs half of the unsent data to leave, but any space shows the client's progress.
-  return wait_for_event(event, kOutputStallDuration);
+  const Duration time_to_stall = output.stall_time - total_wait_time_;
+  return wait_for_event(event, time_to_stall > 0s ? std::min(time_to_stall, kOutputRetryInterval)
+                                                  : kOutputRetryInterval);
 }
 
 void ClientSocket::close_output() {

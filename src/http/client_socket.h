@@ -29,6 +29,8 @@ class ClientSocket {
 
   // Lets a write that the client keeps waiting give up its data.
   struct StallHandler {
+    // The handler is not called until the write has waited this long in total.
+    Duration stall_duration;
     std::function<bool()> should_release_data;
     // The write no longer uses its data, and ends after `size_bytes` in total.
     std::function<void(size_t size_bytes)> release_data;

@@ -338,7 +338,8 @@ Task<HttpResult<void>> HttpConnection::write_response(HttpResponse response) {
 
 Task<std::optional<size_t>> HttpConnection::write_piece(Bytes piece, ByteSource& source) {
   size_t size = piece.size();
-  const ClientSocket::StallHandler handler{[&] { return source.should_release_buffers(); },
+  const ClientSocket::StallHandler handler{source.get_stall_duration(),
+                                           [&] { return source.should_release_buffers(); },
                                            [&](size_t kept_size) {
                                              piece = {};
                                              source.release_buffers(size - kept_size);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/units.h"
 #include "http/http_error.h"
 #include "reckon/bytes.h"
 #include "runtime/task.h"
@@ -45,6 +46,8 @@ class ByteSource {
   // Asks the source to buffer at most `size_bytes` for each further piece.
   virtual void limit_piece_size(uint64_t /*size_bytes*/) {}
 
+  // A consumer has stalled once it has waited this long for its client to take one piece.
+  virtual Duration get_stall_duration() const { return 1s; }
   // For a consumer that has stalled. Returns whether release_buffers() is worth its cost.
   virtual bool should_release_buffers() const { return false; }
   // The consumer has dropped the last piece. The next one starts with its last `unread_size` bytes.

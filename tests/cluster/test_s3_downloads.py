@@ -12,7 +12,7 @@ import pytest
 from harness.gateway import Gateway
 from harness.processes import TIMEOUT_S, wait_until
 from test_s3_connections import KIB, create_certificate, start_download
-from test_s3_http import MIB, TARGET, format_head
+from test_s3_http import MIB, TARGET, format_head, read_response, start_put
 
 
 def count_node_read_bytes(cluster):
@@ -65,8 +65,33 @@ def test_tls_download_resumes_after_each_stall(cluster, tmp_path, has_other_user
     assert gateway.read_metric("gateway_download_buffers_released") >= 1
 
 
-def test_small_objects_stay_in_memory_until_their_downloads_end(cluster):
-    gateway = Gateway(cluster, "gateway.memory_limit=4MiB", "gateway.cache_size=0")
+def test_stalled_downloads_of_small_objects_move_to_disk_and_keep_their_version(cluster, tmp_path):
+    gateway = Gateway(cluster, "gateway.memory_limit=16MiB", f"gateway.spill_directory={tmp_path}")
+    contents = [os.urandom([667_000, MIB][index % 2]) for index in range(90)]
+    for index, content in enumerate(contents):
+        gateway.send_signed_request("PUT", f"/default/{index}", content)
+    with ExitStack() as stack:
+        downloads = []
+        for index, content in enumerate(contents):
+            headers, expected = [({}, content), ({"Range": "bytes=4097-"}, content[4097:]),
+                                 ({"Range": "bytes=-600000"}, content[-600_000:])][index % 3]
+            head = format_head(gateway, "GET", f"/default/{index}", headers)
+            downloads.append((expected, stack.enter_context(start_download(gateway, head))))
+        assert {response.status for _, response in downloads} == {200, 206}
+        wait_until(lambda: gateway.read_metric("gateway_reserved_bytes") <= 6 * MIB, "the spill")
+        assert gateway.read_metric("gateway_spilled_bytes") > 16 * MIB
+        for index in range(len(contents)):
+            gateway.send_signed_request(["PUT", "DELETE"][index % 2], f"/default/{index}")
+        for expected, response in downloads[:-10]:
+            assert response.read() == expected
+    wait_until(lambda: not gateway.read_metric("gateway_spilled_bytes"), "the space to be freed")
+
+
+@pytest.mark.parametrize(
+    "setting", ["spill_limit=0", "spill_limit=1KiB", "spill_directory=/nonexistent"])
+def test_small_objects_stay_in_memory_without_space_on_disk(cluster, setting):
+    gateway = Gateway(cluster, "gateway.memory_limit=4MiB", "gateway.cache_size=0",
+                      f"gateway.{setting}")
     content = os.urandom(MIB)
     with ExitStack() as stack:
         responses = []
@@ -80,6 +105,22 @@ def test_small_objects_stay_in_memory_until_their_downloads_end(cluster):
         for index, response in enumerate(responses):
             cluster.put_object(str(index), bytes(MIB))
             assert response.status == 503 or response.read() == content
+
+
+def test_cache_gives_its_memory_to_transfers(cluster):
+    gateway = Gateway(cluster, "gateway.memory_limit=64MiB")
+    for index in range(40):
+        gateway.send_signed_request("PUT", f"/default/{index}", bytes(MIB))
+        gateway.send_signed_request("GET", f"/default/{index}")
+    assert 28 * MIB <= gateway.read_metric("gateway_reserved_bytes") <= 33 * MIB
+    # One key may take 3/4 of what the cache leaves, which must become more than 40 MiB.
+    with ExitStack() as stack:
+        uploads = [stack.enter_context(start_put(gateway, 12 * MIB)) for _ in range(4)]
+        for size_bytes in (11 * MIB, MIB):
+            for upload in uploads:
+                upload.sendall(bytes(size_bytes))
+        assert [read_response(upload).status for upload in uploads] == [200] * 4
+    assert gateway.read_metric("gateway_reserved_bytes") <= 8 * MIB
 
 
 @pytest.mark.parametrize("size_bytes", [16 * MIB, 64 * MIB])

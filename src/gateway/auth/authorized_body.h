@@ -14,6 +14,7 @@ class AuthorizedBody final : public ByteSource {
 
   Task<HttpResult<Bytes>> read_piece() override;
   void limit_piece_size(uint64_t size_bytes) override { body_.limit_piece_size(size_bytes); }
+  Duration get_stall_duration() const override { return body_.get_stall_duration(); }
   bool should_release_buffers() const override { return body_.should_release_buffers(); }
   void release_buffers(size_t unread_size) override { body_.release_buffers(unread_size); }
 

@@ -34,6 +34,12 @@ void TransferCache::finish_transfer(const std::string& name, const SharedObjectP
   for (auto& on_done : waiters) on_done(object);
 }
 
+void TransferCache::shrink_to(uint64_t size_bytes) {
+  if (size_bytes_ <= size_bytes) return;
+  const std::lock_guard lock(mutex_);
+  while (size_bytes_ > size_bytes) erase_entry(entries_.begin());
+}
+
 void TransferCache::insert_entry(const std::string& name, const SharedObjectPointer& object) {
   entry_index_[name] = entries_.emplace(entries_.end(), name, object);
   size_bytes_ += object->stat.size_bytes;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <list>
 #include <mutex>
 
@@ -37,6 +38,10 @@ class TransferCache {
   // `object` is null if the transfer failed or is too large to share.
   void finish_transfer(const std::string& name, const SharedObjectPointer& object);
 
+  uint64_t get_size() const { return size_bytes_; }
+  // Evicts objects until they have at most `size_bytes`.
+  void shrink_to(uint64_t size_bytes);
+
  private:
   using Entry = std::pair<std::string, SharedObjectPointer>;
   using Waiters = std::vector<Callback<SharedObjectPointer>>;
@@ -50,7 +55,8 @@ class TransferCache {
   // Least recently used first.
   std::list<Entry> entries_;
   absl::flat_hash_map<std::string, std::list<Entry>::iterator> entry_index_;
-  uint64_t size_bytes_ = 0;
+  // Changes only under `mutex_`.
+  std::atomic<uint64_t> size_bytes_ = 0;
 };
 
 }  // namespace reckon::gateway

@@ -13,12 +13,17 @@ constexpr uint64_t kMaxWindowSize = 8 * kMiB;
 // A window has what the consumer takes in this time. The second leaves scarce memory to fast ones.
 constexpr Duration kWindowDuration = 500ms;
 constexpr Duration kScarceWindowDuration = 50ms;
+// New downloads must not fill the memory before the stalled ones have left it.
+constexpr Duration kScarceStallDuration = 100ms;
+
+static_assert(kMaxInlineSize <= SpillFile::kMaxContentSize);
 
 }  // namespace
 
 ObjectSource::ObjectSource(const S3Request& request, StreamReader reader, uint64_t position,
                            Reservation reservation)
     : services_(request.services),
+      account_(request.account),
       position_(position),
       end_position_(reader.get_range_size()),
       reader_(std::move(reader)),
@@ -29,6 +34,7 @@ ObjectSource::ObjectSource(const S3Request& request, StreamReader reader, uint64
 ObjectSource::ObjectSource(const S3Request& request, const ObjectPath& path,
                            SharedObjectPointer object)
     : services_(request.services),
+      account_(request.account),
       end_position_(object->stat.size_bytes),
       object_(std::move(object)),
       reservation_(request.create_memory_reservation()) {
@@ -42,7 +48,9 @@ ObjectSource::ObjectSource(const S3Request& request, const ObjectPath& path,
 Task<HttpResult<Bytes>> ObjectSource::read_piece() {
   if (position_ == end_position_) co_return Bytes();
   Result<Bytes> piece;
-  if (object_) {
+  if (has_stalled_ && !has_chunks()) {
+    piece = co_await read_spilled_piece();
+  } else if (object_) {
     piece = object_->pieces[piece_index_++];
     if (reader_) reader_->record_progress();
   } else {
@@ -50,6 +58,7 @@ Task<HttpResult<Bytes>> ObjectSource::read_piece() {
     piece = co_await reader_->read();
   }
   if (!piece) co_return tl::unexpected(S3Error(piece.error()));
+  if (!has_chunks() && !has_stalled_) inline_data_ = *piece;
   position_ += piece->size();
   piece_size_ = piece->size();
   piece_time_ = services_.loop.get_time();
@@ -74,22 +83,65 @@ void ObjectSource::resize_window() {
   reader_->limit_read_ahead(window_size_, std::max(kMinWindowSize, window_size_ / 2));
 }
 
+Duration ObjectSource::get_stall_duration() const {
+  return !has_chunks() && should_spill() ? kScarceStallDuration : ByteSource::get_stall_duration();
+}
+
 bool ObjectSource::should_release_buffers() const {
-  // A small object outlives an overwrite only in memory.
-  if (!has_chunks()) return false;
+  if (!has_chunks()) return should_spill();
   // The cache may have a shared object anyway.
   return object_ ? services_.shared.is_memory_scarce() : reservation_.get_amount() > 0;
+}
+
+bool ObjectSource::should_spill() const {
+  // An object with many readers takes less memory than the blocks that they would read.
+  const auto holder_count = static_cast<uint64_t>(object_ ? object_.use_count() : 1);
+  return services_.shared.spill_file != nullptr && !has_stalled_ &&
+         inline_data_.size() > holder_count * SpillFile::kBlockSize &&
+         services_.shared.is_memory_scarce();
 }
 
 void ObjectSource::release_buffers(size_t unread_size) {
   RECKON_COUNT_EVENT("gateway_download_buffers_released");
   position_ -= unread_size;
-  object_use_.reset();
-  object_.reset();
-  reader_->seek(position_);
   piece_size_ = 0;
   has_stalled_ = true;
+  if (has_chunks()) {
+    reader_->seek(position_);
+    return release_object();
+  }
+  inline_data_ = inline_data_.slice(inline_data_.size() - unread_size);
+  spill_position_ = position_;
+  is_spilled_ = start_task(tasks_, spill_inline_data());
+}
+
+void ObjectSource::release_object() {
+  object_use_.reset();
+  object_.reset();
   reservation_.shrink_to(0);
+}
+
+Task<bool> ObjectSource::spill_inline_data() {
+  const Future<SpillFile::ContentPointer> content;
+  services_.shared.spill_file->write_content(account_, inline_data_,
+                                             services_.bind_to_loop(content));
+  spilled_content_ = co_await content;
+  if (!spilled_content_) co_return false;
+  inline_data_ = {};
+  reader_.reset();
+  release_object();
+  co_return true;
+}
+
+Task<Result<Bytes>> ObjectSource::read_spilled_piece() {
+  if (is_spilled_) {
+    const Future<bool> is_spilled = *std::exchange(is_spilled_, std::nullopt);
+    if (!co_await is_spilled) co_return inline_data_;
+  }
+  const Future<Result<Bytes>> block;
+  services_.shared.spill_file->read_block(spilled_content_, position_ - spill_position_,
+                                          services_.bind_to_loop(block));
+  co_return co_await block;
 }
 
 }  // namespace reckon::gateway

@@ -6,7 +6,8 @@
 namespace reckon::gateway {
 
 // A range of one version of an object. Of a large object, it holds only what its consumer is about
-// to take, and never fails for lack of memory. See journal/slow-downloads.md.
+// to take, and never fails for lack of memory. A small object outlives an overwrite only in the
+// gateway, so it moves to the spill file instead. See journal/slow-downloads.md.
 class ObjectSource final : public ByteSource {
  public:
   // The source is the range of `reader` from `position` on. `reservation` covers an inline range.
@@ -15,6 +16,7 @@ class ObjectSource final : public ByteSource {
   ObjectSource(const S3Request& request, const ObjectPath& path, SharedObjectPointer object);
 
   Task<HttpResult<Bytes>> read_piece() override;
+  Duration get_stall_duration() const override;
   bool should_release_buffers() const override;
   void release_buffers(size_t unread_size) override;
 
@@ -22,8 +24,14 @@ class ObjectSource final : public ByteSource {
   // Returns whether the content can be read again, even after an overwrite.
   bool has_chunks() const { return reader_ && !reader_->is_inline(); }
   void resize_window();
+  bool should_spill() const;
+  // Moves `inline_data_` to the spill file, or keeps it after a failure.
+  Task<bool> spill_inline_data();
+  Task<Result<Bytes>> read_spilled_piece();
+  void release_object();
 
   Services& services_;
+  const Account account_;
   // In the range of `reader_`, or in `object_`.
   uint64_t position_ = 0;
   const uint64_t end_position_;
@@ -41,6 +49,15 @@ class ObjectSource final : public ByteSource {
   uint64_t piece_size_ = 0;
   MonotonicTime piece_time_;
   bool has_stalled_ = false;
+
+  // Of a small object: the last piece, which has the rest of the range. After a stall, its unsent
+  // part, until `spilled_content_` replaces that.
+  Bytes inline_data_;
+  std::optional<Future<bool>> is_spilled_;
+  SpillFile::ContentPointer spilled_content_;
+  // The position of its first byte.
+  uint64_t spill_position_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace reckon::gateway

@@ -10,17 +10,21 @@ namespace {
 constexpr int kMaxJoinCount = 2;
 // No key has this name. As one client, the shared objects get at most 9/16 of the memory.
 constexpr std::string_view kSharingUserName = "(shared objects)";
+constexpr Duration kMaxMemoryWaitTime = 5s;
+constexpr Duration kMemoryRetryInterval = 100ms;
 
 ObjectStream make_shared_stream(const S3Request& request, const ObjectPath& path,
                                 const SharedObjectPointer& object) {
   return {object->stat, std::make_unique<ObjectSource>(request, path, object)};
 }
 
-S3Result<ObjectStream> make_cluster_stream(const S3Request& request, StreamReader reader,
-                                           uint64_t skipped_size) {
-  Reservation reservation = request.create_memory_reservation();
-  if (reader.is_inline()) RECKON_RETURN_IF_ERROR(reservation.grow_to(reader.get_range_size()));
+// The result has no content if the memory for it is refused.
+ObjectStream make_cluster_stream(const S3Request& request, StreamReader reader,
+                                 uint64_t skipped_size, Reservation reservation) {
   ObjectStream stream{.stat = reader.get_stat()};
+  const uint64_t memory_size = reader.is_inline() ? reader.get_range_size() : 0;
+  if (!reservation.grow_to(memory_size)) return stream;
+  reservation.shrink_to(memory_size);
   stream.content = std::make_unique<ObjectSource>(request, std::move(reader), skipped_size,
                                                   std::move(reservation));
   return stream;
@@ -28,7 +32,7 @@ S3Result<ObjectStream> make_cluster_stream(const S3Request& request, StreamReade
 
 // The offset of a suffix depends on the size, which may change between the stat and the read.
 Task<S3Result<ObjectStream>> open_suffix(const S3Request& request, const ObjectPath& path,
-                                         RequestedRange range) {
+                                         RequestedRange range, Reservation reservation) {
   Services& services = request.services;
   const Result<ObjectStat> stat = co_await stat_object(request, path);
   RECKON_CO_RETURN_IF_ERROR(stat);
@@ -39,20 +43,21 @@ Task<S3Result<ObjectStream>> open_suffix(const S3Request& request, const ObjectP
     RECKON_CO_RETURN_IF_ERROR(reader);
     const uint64_t suffix_offset = range.resolve(reader->get_stat().size_bytes).offset;
     if (suffix_offset >= offset) {
-      co_return make_cluster_stream(request, std::move(*reader), suffix_offset - offset);
+      co_return make_cluster_stream(request, std::move(*reader), suffix_offset - offset,
+                                    std::move(reservation));
     }
     offset = suffix_offset;
   }
 }
 
 Task<S3Result<ObjectStream>> open_range(const S3Request& request, const ObjectPath& path,
-                                        RequestedRange range) {
+                                        RequestedRange range, Reservation reservation) {
   Services& services = request.services;
   const auto [offset, length] = range.resolve(std::numeric_limits<uint64_t>::max());
   Result<StreamReader> reader =
       co_await StreamReader::open(request.router, path, {offset, length, services.get_timeout()});
   RECKON_CO_RETURN_IF_ERROR(reader);
-  co_return make_cluster_stream(request, std::move(*reader), 0);
+  co_return make_cluster_stream(request, std::move(*reader), 0, std::move(reservation));
 }
 
 // Returns null, without reading, if the object is too large to hold in memory.
@@ -96,7 +101,8 @@ Task<S3Result<ObjectStream>> run_transfer(const S3Request& request, const Object
   services.shared.transfers.finish_transfer(name, object.value_or(nullptr));
   RECKON_CO_RETURN_IF_ERROR(object);
   if (*object) co_return make_shared_stream(request, path, *object);
-  co_return make_cluster_stream(request, std::move(*reader), 0);
+  co_return make_cluster_stream(request, std::move(*reader), 0,
+                                request.create_memory_reservation());
 }
 
 Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const ObjectPath& path) {
@@ -105,11 +111,7 @@ Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const O
   SharedObjectPointer object;
   for (int join_count = 0; join_count < kMaxJoinCount; ++join_count) {
     const Future<SharedObjectPointer> transfer;
-    const auto on_done = [&services,
-                          set_result = transfer.get_callback()](SharedObjectPointer result) {
-      services.post_callback(std::bind_front(set_result, std::move(result)));
-    };
-    if (!services.shared.transfers.join_transfer(name, object, on_done)) {
+    if (!services.shared.transfers.join_transfer(name, object, services.bind_to_loop(transfer))) {
       co_return co_await run_transfer(request, path, name);
     }
     // The transfer began before this request, so it may have missed an acknowledged write.
@@ -124,7 +126,28 @@ Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const O
       co_return make_shared_stream(request, path, object);
     }
   }
-  co_return co_await open_range(request, path, {});
+  co_return co_await open_range(request, path, {}, request.create_memory_reservation());
+}
+
+Task<S3Result<ObjectStream>> open_unshared_object(const S3Request& request, const ObjectPath& path,
+                                                  RequestedRange range, Reservation reservation) {
+  const auto open = range.is_present() && !range.first ? open_suffix : open_range;
+  return open(request, path, range, std::move(reservation));
+}
+
+// Reserves the memory for any small object, as stalled downloads move to the spill file.
+Task<S3Result<Reservation>> wait_for_memory(const S3Request& request) {
+  RECKON_COUNT_EVENT("gateway_download_delayed");
+  Services& services = request.services;
+  const MonotonicTime deadline =
+      services.loop.get_time() + (services.shared.spill_file != nullptr ? kMaxMemoryWaitTime : 0s);
+  Reservation reservation = request.create_memory_reservation();
+  while (true) {
+    const S3Result<void> reserved = reservation.grow_to(kMaxInlineSize);
+    if (reserved) co_return reservation;
+    if (services.loop.get_time() >= deadline) co_return forward_error(reserved);
+    co_await sleep_for(services.loop, kMemoryRetryInterval);
+  }
 }
 
 }  // namespace
@@ -138,8 +161,16 @@ Future<Result<ObjectStat>> stat_object(const S3Request& request, const ObjectPat
 
 Task<S3Result<ObjectStream>> open_object(const S3Request& request, const ObjectPath& path,
                                          RequestedRange range) {
-  if (!range.is_present()) return open_whole_object(request, path);
-  return range.first ? open_range(request, path, range) : open_suffix(request, path, range);
+  Task<S3Result<ObjectStream>> first_attempt =
+      range.is_present()
+          ? open_unshared_object(request, path, range, request.create_memory_reservation())
+          : open_whole_object(request, path);
+  S3Result<ObjectStream> stream = co_await std::move(first_attempt);
+  if (!stream || stream->content) co_return stream;
+  // The data is dropped during the wait, so that waiting requests take no memory.
+  S3Result<Reservation> reservation = co_await wait_for_memory(request);
+  RECKON_CO_RETURN_IF_ERROR(reservation);
+  co_return co_await open_unshared_object(request, path, range, std::move(*reservation));
 }
 
 }  // namespace reckon::gateway
