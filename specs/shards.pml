@@ -376,10 +376,11 @@ inline write_shard() {
 #define INTACT_SLOTS (LIST_SLOTS(intact, VERSION(row)))
 #define DAMAGED_SLOTS (LIST_SLOTS(damaged, VERSION(row)))
 
+/* A member that has a row of the key has every write since, and needs no earlier history. */
 #ifdef WITHOUT_HISTORY_IN_VOTE
 #define CAN_VOTE(member) true
 #else
-#define CAN_VOTE(member) (!OWN.lacks_history[member])
+#define CAN_VOTE(member) (!OWN.lacks_history[member] || OWN.rows[member] != 0)
 #endif
 #ifdef WITHOUT_HISTORY_IN_VERIFICATION
 #define CAN_VERIFY(member) true
@@ -392,10 +393,11 @@ inline write_shard() {
 #else
 #define IS_COVERED (VERSION(OWN.committed_row) >= SHARD_VERSION)
 #endif
+/* A vote by scan knows only the shard's version, so a wrong index counts an earlier row too. */
 #ifdef WITHOUT_KEEPING_CURRENT_VERSION
-#define IS_REPLACED(row) (!IS(row, CODED) || VERSION(row) > SHARD_VERSION)
+#define IS_REPLACED(row) (!IS(row, CODED) || VERSION(row) != SHARD_VERSION)
 #else
-#define IS_REPLACED(row) (!IS(row, EXISTS) || VERSION(row) > SHARD_VERSION)
+#define IS_REPLACED(row) (!IS(row, EXISTS) || VERSION(row) != SHARD_VERSION)
 #endif
 /* `flag` is set for the foreign shard, whose hash differs from that of any locator. */
 #define VOTES_GARBAGE(member)         \

@@ -235,6 +235,7 @@ void StorageNode::handle_map(const MapPointer& map) {
     object_expirer_.emplace(pg_host_->get_context(), *expiry_service_);
     lifecycle_scanner_.emplace(*pg_host_, *expiry_service_);
     dispute_service_.emplace(*pg_host_);
+    shard_tasks_.emplace(*pg_host_);
     messenger_.set_unhandled_error(
         {ErrorCode::ProtocolError, "this server's release does not support the request"});
     messenger_.register_handler<ConfirmEmptyRequest>(

@@ -10,6 +10,7 @@
 #include "node/self_test.h"
 #include "node/stall_meter.h"
 #include "node/store_reporter.h"
+#include "pg/coding/shard_task_table.h"
 #include "pg/collection/chunk_collector.h"
 #include "pg/collection/dispute_service.h"
 #include "pg/collection/lifecycle_scanner.h"
@@ -126,6 +127,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   std::optional<ObjectExpirer> object_expirer_;
   std::optional<LifecycleScanner> lifecycle_scanner_;
   std::optional<DisputeService> dispute_service_;
+  std::optional<ShardTaskTable> shard_tasks_;
   TaskScope tasks_;
 };
 

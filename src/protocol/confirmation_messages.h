@@ -6,6 +6,8 @@
 #include "protocol/client_messages.h"
 #include "protocol/large_object.h"
 #include "protocol/peer_messages.h"
+#include "protocol/shard.h"
+#include "protocol/slot_table.h"
 
 namespace reckon {
 
@@ -15,8 +17,26 @@ struct ExpectedVersion {
   ObjectVersion version{};
   // If set, the key counts as absent unless it is a manifest of this upload.
   std::optional<UploadId> upload_id;
+  // Feature level 5. Unless it is 0, ObjectInfo::sequence must equal it too.
+  Sequence sequence = 0;
 
   bool is_valid() const { return is_valid_key(key); }
+};
+
+// What a primary's shard task adds to a check. Only a store with the pg's whole history confirms
+// either of the last two fields.
+struct CodingCheck {
+  static constexpr size_t kMaxGarbageCount = 4096;
+
+  // The member keeps it, however it votes.
+  SlotTable slot_table;
+  // Shards whose keys are unknown. Each has a committed version that is either not current, or has
+  // a locator with another content hash. The member scans its index for them.
+  std::set<ShardId> garbage_shards;
+  // PgContents::locator_digest.
+  std::optional<VersionDigest> locator_digest;
+
+  bool is_valid() const { return garbage_shards.size() <= kMaxGarbageCount; }
 };
 
 // A store confirms this if it has all of `versions` at one instant, and claims every write that
@@ -27,6 +47,8 @@ struct VersionCheck {
   std::vector<ExpectedVersion> versions;
   // If set, this must also have elapsed for each version, by the member's own clocks.
   std::optional<Lifetime> lifetime;
+  // Feature level 5.
+  std::optional<CodingCheck> coding;
 };
 
 // The checks may be of different pgs.

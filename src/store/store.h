@@ -86,6 +86,8 @@ struct PgContents {
   uint64_t overhead_bytes = 0;
   // The sum of ShardId::get_digest() over the locators among these versions.
   VersionDigest locator_digest;
+  // The sizes of their content.
+  uint64_t coded_bytes = 0;
 };
 
 struct StoreUsage {

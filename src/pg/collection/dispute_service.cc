@@ -17,6 +17,13 @@ bool is_selected(const RestoreDisputedRequest& request, PgId pg, std::string_vie
          (request.is_prefix ? key.starts_with(selected_key) : key == selected_key);
 }
 
+tl::unexpected<Error> make_deleted_data_error(std::string_view object_key) {
+  return make_error(ErrorCode::Corrupt,
+                    "the data of key {:?} was deleted and cannot be restored; overwrite the "
+                    "object, or remove it with `reckon delete`",
+                    object_key.substr(1));
+}
+
 }  // namespace
 
 DisputeService::DisputeService(PgHost& host) : host_(host), context_(host.get_context()) {
@@ -93,6 +100,7 @@ Task<Result<bool>> DisputeService::restore_key(PgId pg, std::string key) {
   if (object->info.kind == ObjectKind::Manifest) {
     RECKON_CO_RETURN_IF_ERROR(co_await check_chunks(pg, *object));
   }
+  RECKON_CO_RETURN_IF_ERROR(co_await check_shards(pg, *object, object->key));
   const Condition is_unchanged{.kind = ConditionKind::HasVersion,
                                .version = object->info.get_version()};
   co_return co_await rewrite_object(pg, std::move(*object), is_unchanged);
@@ -109,13 +117,25 @@ Task<Result<void>> DisputeService::check_chunks(PgId pg, const StoredObject& obj
                                  make_deferred_callback(context_.scheduler, read));
       const Result<StoredObject> chunk = co_await read;
       RECKON_CO_RETURN_IF_ERROR(chunk);
-      if (chunk->info.exists()) continue;
-      co_return make_error(ErrorCode::Corrupt,
-                           "the data of key {:?} was deleted and cannot be restored; overwrite the "
-                           "object, or remove it with `reckon delete`",
-                           object.key.substr(1));
+      if (!chunk->info.exists()) co_return make_deleted_data_error(object.key);
+      RECKON_CO_RETURN_IF_ERROR(co_await check_shards(pg, *chunk, object.key));
     }
   }
+  co_return {};
+}
+
+Task<Result<void>> DisputeService::check_shards(PgId pg, const StoredObject& record,
+                                                std::string_view object_key) {
+  if (!record.info.is_coded()) co_return {};
+  const Result<Locator> locator = parse_locator(record);
+  RECKON_CO_RETURN_IF_ERROR(locator);
+  const SlotTablePointer table = context_.slot_tables.find_table(pg);
+  if (!table) co_return make_error(ErrorCode::Unavailable, "pg {} has no slot table yet", pg);
+  const CodedRecord coded{pg, table, ShardId::from_locator(record.info), *locator};
+  const Result<ShardDecoder> decoder =
+      co_await host_.get_shard_client().fetch_shards(coded, get_overlapping_slots(*locator, {}));
+  if (has_error_code(decoder, ErrorCode::NotFound)) co_return make_deleted_data_error(object_key);
+  RECKON_CO_RETURN_IF_ERROR(decoder);
   co_return {};
 }
 

@@ -22,6 +22,8 @@ class DisputeService {
   Task<Result<bool>> restore_key(PgId pg, std::string key);
   // Fails with Corrupt if a chunk of the manifest `object` is absent.
   Task<Result<void>> check_chunks(PgId pg, const StoredObject& object);
+  // Fails with Corrupt if `record`, a part of `object_key`, is coded and has too few shards.
+  Task<Result<void>> check_shards(PgId pg, const StoredObject& record, std::string_view object_key);
   // Returns whether `condition` held. The version that clients see does not change.
   Task<Result<bool>> rewrite_object(PgId pg, StoredObject object, Condition condition);
   // Returns whether `key` has a committed or pending version above `sequence`.

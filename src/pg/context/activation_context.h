@@ -17,6 +17,8 @@ struct ActivationContext {
   std::function<void()> seal_activation;
   // On the primary: the last watermark at which ReplicaComparer found all members equal.
   Sequence compared_through = 0;
+  // On the primary: a watermark up to which no record awaits erasure coding.
+  Sequence encoded_through = 0;
   MonotonicTime start_time = node.scheduler.get_time();
 
   PgId get_pg() const { return replica.get_pg(); }

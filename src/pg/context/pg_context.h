@@ -69,13 +69,14 @@ struct PgContext {
   }
 
   // Runs `call`, a request to the monitors for which no client waits, within `background_window`.
-  Task<Result<PgRecord>> call_in_background(Task<Result<PgRecord>> call) {
+  template <typename Reply>
+  Task<Result<Reply>> call_in_background(Task<Result<Reply>> call) {
     SendPermit permit;
     co_await permit.acquire(background_window, scheduler.get_time());
     const MonotonicTime send_time = scheduler.get_time();
-    Result<PgRecord> record = co_await call;
+    Result<Reply> reply = co_await call;
     background_window.record_sample({send_time, scheduler.get_time()});
-    co_return record;
+    co_return reply;
   }
 
   Future<> prefetch_object(PgId pg, std::string_view key) {

@@ -15,6 +15,13 @@ struct ShardOptions {
   // A get asks further holders after this long, or later while most replies take as long.
   Duration min_hedge_delay = 30ms;
   uint64_t decoded_cache_bytes = 256 * kMiB;
+
+  // How often a primary compares the digests of a pg's slots without a reason, and the longest
+  // delay before it repeats a failed job.
+  Duration check_interval = 10min;
+  // How long encoding waits for a holder that is down or refuses shards, before it goes on without
+  // that slot. The shards that it then omits must be reconstructed later.
+  Duration gap_delay = 2min;
 };
 
 struct PgOptions {

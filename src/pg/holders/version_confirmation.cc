@@ -5,11 +5,15 @@
 #include "pg/context/version_age.h"
 #include "pg/holders/copy_count.h"
 #include "pg/holders/holder_client.h"
+#include "pg/holders/version_scan.h"
 
 namespace reckon {
 namespace {
 
 using ObjectRead = Future<Result<StoredObject>>;
+
+// The timeout of a check that scans a whole pg, as a multiple of PgOptions::transfer_timeout.
+constexpr int kScanTimeoutFactor = 24;
 
 // Reads data only of a manifest whose upload id decides the result.
 ObjectRead start_read(Store& store, PgId pg, const ExpectedVersion& expected) {
@@ -24,6 +28,7 @@ ObjectRead start_read(Store& store, PgId pg, const ExpectedVersion& expected) {
 }
 
 bool has_expected_version(const StoredObject& object, const ExpectedVersion& expected) {
+  if (expected.sequence != 0 && expected.sequence != object.info.sequence) return false;
   bool is_present = object.info.exists();
   if (expected.upload_id) is_present = object.info.kind == ObjectKind::Manifest;
   if (expected.upload_id && is_present) {
@@ -195,8 +200,49 @@ bool is_needed_by_reader(const PgContext& context, const VersionCheck& check) {
          });
 }
 
+bool has_history_through(const Store& store, const PgView& view) {
+  const ReplicaState& state = store.get_replica(view.pg);
+  return state.claims.get_prefix_end() >= std::max(view.committed, state.committed);
+}
+
+// A version that is not current never becomes so again, so the result stays true.
+Task<bool> are_shards_garbage(PgContext& context, const PgView& view,
+                              const std::set<ShardId>& ids) {
+  if (ids.rbegin()->version > view.committed) co_return false;
+  if (!has_history_through(context.store, view)) co_return false;
+  // A version's row is never below the position of its write.
+  VersionScan scan(context.store, view.pg, std::max<Sequence>(ids.begin()->version, 1) - 1);
+  while (!scan.is_finished()) {
+    co_await sleep_for(context.scheduler, 0s);
+    const std::vector<IndexedObject> rows = co_await scan.read_page();
+    if (!has_history_through(context.store, view)) co_return false;
+    for (const IndexedObject& row : rows) {
+      const ShardId id{get_write_sequence(row.info.get_version()), row.info.content_hash};
+      // Without a locator, the version may be in the middle of its encoding.
+      const auto next = ids.lower_bound(id);
+      const bool has_version = next != ids.end() && next->version == id.version;
+      if (row.info.is_coded() ? ids.contains(id) : has_version) co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<bool> evaluate_coding_check(PgContext& context, const PgView& view, const CodingCheck& check) {
+  context.slot_tables.record_table(view.pg, check.slot_table);
+  if (check.locator_digest) {
+    if (!has_history_through(context.store, view)) co_return false;
+    if (context.store.get_contents(view.pg).locator_digest != check.locator_digest) co_return false;
+  }
+  if (check.garbage_shards.empty()) co_return true;
+  co_return co_await are_shards_garbage(context, view, check.garbage_shards);
+}
+
 Task<MemberVote> vote_on_check(PgContext& context, VersionCheck check) {
   if (is_needed_by_reader(context, check)) co_return MemberVote::Refused;
+  if (check.coding) {
+    const bool is_confirmed = co_await evaluate_coding_check(context, check.view, *check.coding);
+    if (!is_confirmed) co_return MemberVote::Refused;
+  }
   if (!check.lifetime) {
     const bool is_confirmed = co_await evaluate_check(context, std::move(check));
     co_return is_confirmed ? MemberVote::Confirmed : MemberVote::Refused;
@@ -244,16 +290,18 @@ Task<std::vector<VoteCounts>> count_votes(PgContext& context, std::vector<Versio
       ++votes[index].member_count;
     }
   }
+  const bool needs_scan = std::ranges::any_of(checks, [](const VersionCheck& check) {
+    return check.coding && !check.coding->garbage_shards.empty();
+  });
+  const Duration timeout = context.options.transfer_timeout * (needs_scan ? kScanTimeoutFactor : 1);
   TaskScope local_task;
   for (auto& [node_id, call] : calls) {
     if (node_id == context.self.node_id) {
       local_task.spawn(forward_result(confirm_versions(context, std::move(call.request)),
                                       call.reply.get_callback()));
     } else {
-      call.reply = context.call_peer(node_id, call.request,
-                                     {.timeout = context.options.transfer_timeout,
-                                      .channel = Channel::Bulk,
-                                      .waits_for_transfer = true});
+      call.reply =
+          context.call_peer(node_id, call.request, make_transfer_options(timeout, Channel::Bulk));
     }
   }
   for (const auto& [node_id, call] : calls) {

@@ -34,6 +34,10 @@ class ActiveMember {
     if (executor_) executor_->get_sequencer().record_write_intent(key, intent, read_time);
   }
 
+  std::vector<ReplacedLocator> take_replaced_locators() {
+    return executor_ ? executor_->take_replaced_locators() : std::vector<ReplacedLocator>();
+  }
+
   void handle_append(AppendRequest request, Responder<AppendReply> responder);
   void handle_confirm(const ConfirmRequest& request, const Responder<ConfirmReply>& responder);
 

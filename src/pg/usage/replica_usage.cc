@@ -9,6 +9,18 @@ namespace {
 constexpr size_t kMaxMeasuredPgCount = 16;
 constexpr Duration kUsageMeasurementTimeout = 1s;
 
+// Only a scan could tell the size of the records that are large enough to be encoded. So while any
+// is left, all replicated content counts as pending.
+void add_coding_usage(const ActivationContext& active, const PgContents& contents,
+                      ReplicaUsage& usage) {
+  const PoolInfo* const pool = active.node.map->find_pool(active.get_pg().pool);
+  if (!active.is_primary() || pool == nullptr || !pool->coding) return;
+  usage.coded_bytes = contents.coded_bytes;
+  if (active.encoded_through >= active.get_committed()) return;
+  const uint64_t content_bytes = contents.usage.size_bytes + contents.upload_bytes;
+  usage.pending_encode_bytes = content_bytes - std::min(content_bytes, contents.coded_bytes);
+}
+
 // Leaves `usage` unchanged unless the meter accounts for every write up to `view.committed`.
 Task<void> measure_moving_pg(PgContext& context, PgView view, ReplicaUsage& usage) {
   MovingUsageMeter meter(context);
@@ -44,6 +56,7 @@ Task<ListReplicaUsageRequest::Reply> list_replica_usage(PgContext& context, PgTa
         state ? state->get_membership().get_active_member() : nullptr;
     replicas[pg] = {replica.claims.count_sequences(), contents.usage, contents.upload_bytes,
                     !member || !member->get_context().has_whole_history(), replica.committed};
+    if (member != nullptr) add_coding_usage(member->get_context(), contents, replicas[pg]);
     if (member != nullptr && needs_usage_meter(member->get_context())) {
       moving_views.push_back(member->get_context().get_view());
     }

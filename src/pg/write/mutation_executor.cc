@@ -1,6 +1,7 @@
 #include "pg/write/mutation_executor.h"
 
 #include "common/event_counter.h"
+#include "erasure/codec.h"
 #include "map/feature_level.h"
 #include "pg/holders/holder_client.h"
 #include "pg/holders/request_row_client.h"
@@ -84,11 +85,15 @@ Task<void> MutationExecutor::load_versions(std::list<Submission>::iterator submi
 }
 
 Task<void> MutationExecutor::detect_restriction(std::list<Submission>::iterator submission) {
-  const Result<StoredObject> current = co_await read_through_holders(
-      node_, context_.get_view(), submission->mutation.object.key, {});
+  Result<StoredObject> current = co_await read_through_holders(node_, context_.get_view(),
+                                                               submission->mutation.object.key, {});
   Submission loaded = std::move(*submission);
   loading_.erase(submission);
   if (!current) co_return loaded.on_done(forward_error(current));
+  if (const Bytes& data = loaded.mutation.object.data;
+      current->info.is_coded() && hash_content(data.view()) == current->info.content_hash) {
+    current->data = data;
+  }
   // With a later version the condition fails, which takes no space, and the client starts again.
   const Condition& condition = loaded.mutation.conditions.front();
   loaded.is_restriction = condition.is_met(current->info)
@@ -194,6 +199,7 @@ void MutationExecutor::append_mutation(Submission submission, MutationResult res
   const std::optional<uint64_t> finished_intent_id = sequencer_.record_result(submission, result);
   const std::string key = finished_intent_id ? mutation.object.key : "";
   if (result.outcome == MutationOutcome::Applied) {
+    record_replaced_locator(submission, result.sequence);
     set_write_times(context_, initial_end_, submission);
     const bool is_listed =
         is_object_write(mutation) && node_.map->get_feature_level() >= kRelease05FeatureLevel;
@@ -215,6 +221,25 @@ void MutationExecutor::append_mutation(Submission submission, MutationResult res
   commit_waiters_.emplace_hint(commit_waiters_.end(), result.sequence,
                                CommitWaiter{result, entry_bytes, std::move(submission.on_done)});
   if (finished_intent_id) sequencer_.release_key(key, *finished_intent_id);
+}
+
+void MutationExecutor::record_replaced_locator(const Submission& submission, Sequence sequence) {
+  const StoredObject& object = submission.mutation.object;
+  // The previous row of another put has not been loaded.
+  const bool has_previous_row = is_object_write(submission.mutation) || !object.info.exists();
+  if (!has_previous_row || object.info.is_coded()) return;
+  if (!node_.map->find_pool(context_.get_pg().pool)->coding) return;
+  if (const ObjectInfo previous = submission.get_latest_version(context_); previous.is_coded()) {
+    replaced_locators_.push_back({object.key, ShardId::from_locator(previous), sequence});
+  }
+}
+
+std::vector<ReplacedLocator> MutationExecutor::take_replaced_locators() {
+  const auto end = std::ranges::upper_bound(replaced_locators_, context_.get_committed(), {},
+                                            &ReplacedLocator::sequence);
+  std::vector locators(std::move_iterator(replaced_locators_.begin()), std::move_iterator(end));
+  replaced_locators_.erase(replaced_locators_.begin(), end);
+  return locators;
 }
 
 size_t MutationExecutor::append_entry(LogEntry entry) {

@@ -3,8 +3,16 @@
 #include "pg/write/replicator.h"
 #include "pg/write/write_admission.h"
 #include "pg/write/write_sequencer.h"
+#include "protocol/shard.h"
 
 namespace reckon {
+
+struct ReplacedLocator {
+  std::string key;
+  ShardId id;
+  // Of the entry that replaces it.
+  Sequence sequence = 0;
+};
 
 // Turns mutations into log entries on the primary: at most once, and only if their conditions hold.
 // Every result, a failed condition included, commits as an entry before it is returned.
@@ -23,6 +31,10 @@ class MutationExecutor {
   }
   const Replicator& get_replicator() const { return replicator_; }
   WriteSequencer& get_sequencer() { return sequencer_; }
+
+  // Returns the locators that committed entries have replaced since the last call. It may omit
+  // some.
+  std::vector<ReplacedLocator> take_replaced_locators();
 
   // Completes every mutation with an error, because the activation has ended.
   void fail_mutations();
@@ -48,6 +60,7 @@ class MutationExecutor {
   void answer_duplicate(Submission submission, const RequestRow& row);
   MutationOutcome decide_outcome(const Submission& submission) const;
   void append_mutation(Submission submission, MutationResult result);
+  void record_replaced_locator(const Submission& submission, Sequence sequence);
   // Gives `entry` the next sequence number. Returns its size.
   size_t append_entry(LogEntry entry);
   void handle_commit(Sequence watermark);
@@ -62,6 +75,8 @@ class MutationExecutor {
   std::list<Submission> queued_;
   std::multimap<Sequence, CommitWaiter> commit_waiters_;
   size_t pending_bytes_ = 0;
+  // By ascending sequence number.
+  std::vector<ReplacedLocator> replaced_locators_;
   // The end of the log when the activation began.
   const Sequence initial_end_ = context_.replica.get_state().get_end();
   bool is_executing_queue_ = false;

@@ -44,6 +44,8 @@ void set_write_times(const ActivationContext& context, Sequence initial_end,
                      Submission& submission) {
   Mutation& mutation = submission.mutation;
   ObjectInfo& info = mutation.object.info;
+  // A locator keeps the times of its record, even those that are unset.
+  if (info.is_coded()) return;
   if (mutation.lifetime || info.modified_time == WallTime()) {
     info.modified_time = choose_modified_time(context, initial_end, submission);
   } else if (!info.write_time && submission.replaces_known_version()) {

@@ -49,6 +49,7 @@ void count_version(IndexedPg& pg, std::string_view key, const ObjectInfo& info, 
   if (info.is_coded()) {
     const VersionDigest locator = ShardId::from_locator(info).get_digest();
     pg.locator_digest += sign > 0 ? locator : -locator;
+    pg.coded_bytes += sign * info.size_bytes;
   }
   if (info.get_lifetime()) pg.expiring_digests.apply_change(info.sequence, change);
   if (get_key_space(key) == KeySpace::Object) {
@@ -283,7 +284,8 @@ PgContents ObjectIndex::get_contents(PgId pg) const {
           pg_state.usage,
           static_cast<uint64_t>(std::max<int64_t>(pg_state.upload_bytes, 0)),
           pg_state.overhead_bytes,
-          pg_state.locator_digest};
+          pg_state.locator_digest,
+          pg_state.coded_bytes};
 }
 
 Generation ObjectIndex::get_generation(PgId pg) const {

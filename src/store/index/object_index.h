@@ -56,6 +56,7 @@ struct IndexedPg {
   // See PgContents.
   uint64_t overhead_bytes = 0;
   VersionDigest locator_digest;
+  uint64_t coded_bytes = 0;
 
   // Each updates the counts and digests.
   void add_version(std::string_view key, const ObjectInfo& info);

@@ -1,0 +1,199 @@
+#include "pg/coding/slot_repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "pg/holders/version_scan.h"
+#include "runtime/background.h"
+#include "runtime/task_window.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kMaxConcurrentRepairCount = 16;
+constexpr size_t kMaxRepairFailureCount = 64;
+
+}  // namespace
+
+Task<IrreparableShards> SlotRepairer::repair_slots() {
+  RECKON_COUNT_EVENT("pg_slots_listed");
+  for (const SlotIndex slot : list_slot_indexes(slots_)) {
+    const bool is_listed = co_await list_shards(slot);
+    slots_[slot] = is_listed;
+  }
+  if (slots_.none()) co_return IrreparableShards();
+  co_await compare_locators();
+  co_await record_gaps();
+
+  // A shard with other content under the same version would block the repair.
+  SlotsByShard extra_shards;
+  for (const auto& [id, shard] : std::exchange(listed_shards_, {})) {
+    if (!shard.has_locator) extra_shards[id] = shard.present_slots;
+  }
+  co_await collector_.collect_listed_shards(std::move(extra_shards));
+  co_await repair_records();
+  co_return std::move(irreparable_shards_);
+}
+
+Task<bool> SlotRepairer::list_shards(SlotIndex slot) {
+  for (std::optional<Sequence> version = 0; version;) {
+    const RecoveryThrottle::Permit permit(context_.node.recovery_throttle, priority_);
+    co_await permit.wait_for_grant();
+    const ListShardsRequest request{.first_version = *version};
+    const Result<ShardScan> scan = co_await context_.call_holder(slot, request);
+    if (!scan) co_return false;
+    for (const IndexedShard& shard : scan->shards) {
+      ListedShard& listed = listed_shards_[shard.id];
+      listed.present_slots.set(slot);
+      listed.intact_slots[slot] = !shard.is_corrupt;
+    }
+    version = scan->next_version;
+  }
+  co_return true;
+}
+
+Task<void> SlotRepairer::compare_locators() {
+  VersionScan scan(context_.node.store, context_.pg);
+  while (!scan.is_finished()) {
+    const RecoveryThrottle::Permit permit(context_.node.recovery_throttle, priority_);
+    co_await permit.wait_for_grant();
+    std::vector<IndexedObject> rows = co_await scan.read_page();
+    for (IndexedObject& row : rows) compare_row(std::move(row));
+  }
+}
+
+void SlotRepairer::compare_row(IndexedObject row) {
+  if (!row.info.is_coded()) {
+    // An interrupted encoding left these. The collector waits for the version's replacement.
+    const Sequence version = get_write_sequence(row.info.get_version());
+    for (auto shard = listed_shards_.lower_bound({version});
+         shard != listed_shards_.end() && shard->first.version == version;) {
+      collector_.add_candidate(shard->first, row.key, context_.node.options.chunk_grace_period);
+      shard = listed_shards_.erase(shard);
+    }
+    return;
+  }
+  const ShardId id = ShardId::from_locator(row.info);
+  collector_.remove_candidate(id);
+  ListedShard& listed = listed_shards_[id];
+  if (std::exchange(listed.has_locator, true)) return;
+  lacking_slots_ |= slots_ & ~listed.present_slots;
+  const SlotSet slots = slots_ & ~listed.intact_slots;
+  if (slots.any()) damaged_records_.push_back({std::move(row.key), id, slots});
+}
+
+// The monitors then stop counting a holder that has lost shards, as on an old disk.
+Task<void> SlotRepairer::record_gaps() {
+  const SlotSet slots = lacking_slots_ & context_.list_verified_slots();
+  if (!context_.can_record_gaps(slots)) co_return;
+  const SlotTablePointer listed_table = context_.table;
+  co_await context_.update_table({}, slots);
+  for (const SlotIndex slot : list_slot_indexes(slots_)) {
+    slots_[slot] = context_.table->slots[slot].holders == listed_table->slots[slot].holders;
+  }
+}
+
+bool SlotRepairer::should_stop() const {
+  const SlotTablePointer latest_table = context_.node.slot_tables.find_table(context_.pg);
+  return failure_count_ >= kMaxRepairFailureCount || (slots_ & context_.list_up_slots()).none() ||
+         (latest_table && latest_table->version > context_.table->version);
+}
+
+Task<void> SlotRepairer::repair_records() {
+  if (damaged_records_.empty()) co_return;
+  // Those with the fewest shards go first. Among equals the order starts at a random record, so
+  // that records which always fail do not end each pass at the same position.
+  const uint64_t offset = context_.node.scheduler.generate_random() % damaged_records_.size();
+  const Sequence first_version = damaged_records_[offset].id.version;
+  std::ranges::sort(damaged_records_, {}, [&](const DamagedRecord& record) {
+    return std::pair(kMaxSlotCount - record.slots.count(), record.id.version - first_version);
+  });
+  TaskWindow repairs(kMaxConcurrentRepairCount);
+  for (DamagedRecord& record : damaged_records_) {
+    if (should_stop()) break;
+    co_await repairs.start_task(repair_record(std::move(record)));
+  }
+  co_await repairs.wait_until_idle();
+}
+
+Task<void> SlotRepairer::repair_record(DamagedRecord damaged) {
+  RecoveryThrottle& throttle = context_.node.recovery_throttle;
+  const RecoveryThrottle::Permit permit(throttle, priority_);
+  co_await permit.wait_for_grant();
+  const SlotSet slots = damaged.slots & slots_ & context_.list_up_slots();
+  if (slots.none()) co_return;
+  const MonotonicTime start_time = context_.node.scheduler.get_time();
+  const size_t concurrent_count = throttle.get_granted_count();
+  Result<StoredObject> record = co_await context_.read_record(std::move(damaged.key));
+  if (!record) {
+    ++failure_count_;
+    co_return;
+  }
+  if (!record->info.is_coded() || ShardId::from_locator(record->info) != damaged.id) co_return;
+  const uint64_t size_bytes = record->info.size_bytes;
+  const Result<void> repair = co_await restore_shards(std::move(*record), slots);
+  if (!repair) {
+    RECKON_COUNT_EVENT("pg_shard_repair_failed");
+    ++failure_count_;
+    co_return;
+  }
+  throttle.record_page(size_bytes, concurrent_count,
+                       context_.node.scheduler.get_time() - start_time);
+}
+
+Task<Result<void>> SlotRepairer::restore_shards(StoredObject record, SlotSet slots) {
+  const Result<Locator> locator = parse_locator(record);
+  RECKON_CO_RETURN_IF_ERROR(locator);
+  const CodedRecord coded{context_.pg, context_.table, ShardId::from_locator(record.info),
+                          *locator};
+  const Result<ShardDecoder> decoder = co_await context_.holders.fetch_shards(coded, slots);
+
+  TaskScope tasks;
+  std::vector<Future<Result<void>>> writes;
+  for (const SlotIndex slot : list_slot_indexes(slots)) {
+    Result<Bytes> data;
+    if (decoder) {
+      const Future<Result<Bytes>> decoding = compute_in_background(
+          context_.node.scheduler, std::bind_front(&ShardDecoder::read_shard, *decoder, slot));
+      data = co_await decoding;
+    } else if (slots.count() == 1) {
+      data = forward_error(decoder);
+    } else {
+      // With fewer than k shards in all, a former holder may still have this one.
+      data = co_await context_.holders.restore_shard(coded, slot);
+    }
+    writes.push_back(start_task(tasks, write_shard(record, *locator, slot, std::move(data))));
+  }
+  Result<void> result;
+  for (const Future<Result<void>>& write : writes) {
+    const Result<void> write_result = co_await write;
+    if (!write_result) result = write_result;
+  }
+  co_return result;
+}
+
+Task<Result<void>> SlotRepairer::write_shard(const StoredObject& record, const Locator& locator,
+                                             SlotIndex slot, Result<Bytes> data) {
+  if (has_error_code(data, ErrorCode::NotFound)) {
+    // Without a row for it, one lost record would keep the slot from ever being verified.
+    const WritePlaceholderRequest request{.id = ShardId::from_locator(record.info),
+                                          .key_hash = get_key_hash(record.key)};
+    RECKON_CO_RETURN_IF_ERROR(co_await context_.call_holder(slot, request));
+    RECKON_COUNT_EVENT("pg_shard_irreparable");
+    if (irreparable_shards_.empty()) {
+      spdlog::error("pg {}: version {} of key {:?} has fewer than {} intact shards", context_.pg,
+                    request.id.version, record.key, locator.profile.data_count);
+    }
+    irreparable_shards_[slot].insert(request.id);
+    co_return {};
+  }
+  RECKON_CO_RETURN_IF_ERROR(data);
+  Shard shard{make_shard_header(record, locator, slot), std::move(*data)};
+  const Result<void> write =
+      co_await context_.holders.write_shard(context_.pg, context_.table, std::move(shard));
+  if (has_error_code(write, ErrorCode::NoSpace)) slots_.reset(slot);
+  if (write) RECKON_COUNT_EVENT("pg_shard_repaired");
+  co_return write;
+}
+
+}  // namespace reckon
