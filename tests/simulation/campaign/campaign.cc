@@ -9,7 +9,6 @@
 #include "common/assertion.h"
 #include "common/codec.h"
 #include "common/event_counter.h"
-#include "simulation/campaign/seed_run.h"
 
 namespace reckon::simulation {
 namespace {
@@ -53,8 +52,7 @@ std::string read_and_close(int descriptor) {
   check_system_call(setrlimit(RLIMIT_CORE, &core_limit));
   check_system_call(dup2(job.error_descriptor, STDERR_FILENO));
   {
-    const uint64_t fingerprint =
-        run_seed(job.seed, options.min_lasting_fault_count, options.has_deployment_faults);
+    const uint64_t fingerprint = run_seed(job.seed, options.seed_options);
     const Bytes result = encode(SeedResult{fingerprint, get_event_counts()});
     check_system_call(write(job.result_descriptor, result.data(), result.size()));
   }
@@ -103,12 +101,13 @@ class Campaign {
   void report_failure(uint64_t seed, int status, const std::string& error_output) {
     ++failure_count_;
     fmt::print(
-        "seed {} failed: {}\n  reproduce with: {} --seed {} --lasting-faults {}{} --log debug\n",
+        "seed {} failed: {}\n  reproduce with: {} --seed {} --lasting-faults {}{}{} --log debug\n",
         seed,
         error_output.empty() ? strsignal(WTERMSIG(status))
                              : std::string(absl::StripAsciiWhitespace(error_output)),
-        options_.program_path, seed, options_.min_lasting_fault_count,
-        options_.has_deployment_faults ? " --deployment-faults" : "");
+        options_.program_path, seed, options_.seed_options.min_lasting_fault_count,
+        options_.seed_options.has_deployment_faults ? " --deployment-faults" : "",
+        options_.seed_options.is_coded ? " --coded" : "");
   }
 
   void print_summary() const {

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "simulation/campaign/seed_run.h"
+
 namespace reckon::simulation {
 
 struct CampaignOptions {
@@ -11,8 +13,7 @@ struct CampaignOptions {
   unsigned job_count = 1;
   // No further seed starts after this many have failed.
   uint64_t max_failure_count = 20;
-  unsigned min_lasting_fault_count = 0;
-  bool has_deployment_faults = false;
+  SeedOptions seed_options;
   bool should_print_coverage = false;
   // For the reproduction command.
   std::string program_path;

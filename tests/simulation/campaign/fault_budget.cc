@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "simulation/checks/convergence.h"
+#include "simulation/checks/shard_convergence.h"
 #include "simulation/checks/store_inspection.h"
 
 namespace reckon::simulation {
@@ -11,6 +12,15 @@ namespace {
 
 uint64_t count_checkpoints(const SimulatedNode& node) {
   return node.is_running() ? node.get_store()->get_statistics().checkpoint_count : 0;
+}
+
+bool can_hold_slots(ErasureProfile profile,
+                    const std::map<std::string, size_t>& host_counts_by_domain) {
+  size_t slot_count = 0;
+  for (const auto& [domain, host_count] : host_counts_by_domain) {
+    slot_count += std::min<size_t>(host_count, profile.parity_count);
+  }
+  return slot_count >= profile.get_slot_count();
 }
 
 }  // namespace
@@ -40,11 +50,18 @@ size_t FaultBudget::count_damaged_monitors() const {
 
 bool FaultBudget::reserve_removal(const SimulatedNode& node) {
   std::set<std::pair<std::string, std::string>> remaining_hosts;
+  const CreatePoolRequest& pool = cluster_.get_options().pool;
+  std::map<std::string, size_t> host_counts_by_domain;
   for (SimulatedNode& other : cluster_.get_nodes()) {
     if (&other == &node || removed_nodes_.contains(other.get_id())) continue;
-    remaining_hosts.emplace(other.get_options().rack, other.get_options().host);
+    const NodeOptions& options = other.get_options();
+    const std::string& domain = pool.failure_domain == FailureDomain::Zone   ? options.zone
+                                : pool.failure_domain == FailureDomain::Rack ? options.rack
+                                                                             : options.host;
+    host_counts_by_domain[domain] += remaining_hosts.emplace(options.rack, options.host).second;
   }
-  if (remaining_hosts.size() < cluster_.get_options().pool.replica_count) return false;
+  if (remaining_hosts.size() < pool.replica_count) return false;
+  if (pool.coding && !can_hold_slots(*pool.coding->profile, host_counts_by_domain)) return false;
   return removed_nodes_.insert(node.get_id()).second;
 }
 
@@ -73,7 +90,10 @@ bool FaultBudget::is_repaired(SimulatedNode& node, StoreDamage& damage) {
   std::set<PgId> replicated_pgs;
   const std::vector<PgId> pgs = list_all_pgs(*map);
   for (const PgId pg : pgs) {
-    if (!verified_pgs.contains(pg) && check_pg_replication(cluster_, pg)) replicated_pgs.insert(pg);
+    if (!verified_pgs.contains(pg) && check_pg_replication(cluster_, pg) &&
+        check_pg_shards(cluster_, pg)) {
+      replicated_pgs.insert(pg);
+    }
   }
   // A running store may count as a replica only because it has not yet noticed its corruption.
   if (replicated_pgs.empty() || (node.is_running() && !check_disk_integrity(node))) return false;

@@ -15,11 +15,13 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
-  app.add_option("--lasting-faults", options.min_lasting_fault_count,
+  app.add_option("--lasting-faults", options.seed_options.min_lasting_fault_count,
                  "Check P9 in at least this many fault configurations of each seed");
   app.add_flag(
-      "--deployment-faults", options.has_deployment_faults,
+      "--deployment-faults", options.seed_options.has_deployment_faults,
       "Add wrong monitor directories, replaced processes, mixed replica counts and long outages");
+  app.add_flag("--coded", options.seed_options.is_coded,
+               "Use erasure-coded pools in every seed, instead of every fifth");
   app.add_flag("--coverage", options.should_print_coverage, "Print how often each rare path ran");
   app.add_option_function<std::string>(
          "--log", [](const std::string& level) { setenv("SPDLOG_LEVEL", level.c_str(), 1); },

@@ -60,7 +60,11 @@ Task<void> cycle_pool(FaultContext& context) {
   context.is_cycling_pool = true;
   for (bool is_absent = true; is_absent && context.cluster.get_time() < context.end_time;) {
     request.pg_count = context.random.draw_element({1, 2, 4});
-    const Result<PoolInfo> pool = co_await context.history.create_pool(context.cluster, request);
+    Result<PoolInfo> pool = co_await context.history.create_pool(context.cluster, request);
+    // The code may not suit the replica count, or the nodes that are now in.
+    if (has_error_code(pool, ErrorCode::InvalidArgument) && std::exchange(request.coding, {})) {
+      pool = co_await context.history.create_pool(context.cluster, request);
+    }
     RECKON_ASSERT(pool, "a free pool name was refused: {}", pool.error().message);
     spdlog::info("created pool {}", pool->id);
     is_absent = co_await try_deletions(context, *pool);

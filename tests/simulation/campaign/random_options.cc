@@ -106,9 +106,39 @@ void draw_datagram_options(SeededRandom& random, ClusterOptions& options) {
   vary_option(random, datagrams.key_rotation_period, {1s, 5s});
 }
 
+// Adds nodes and racks until the code fits, and usually one or two more.
+void draw_coding(SeededRandom& random, ClusterOptions& options) {
+  const auto parity_count = static_cast<uint8_t>(options.pool.replica_count);
+  const auto data_count = random.draw_element<uint8_t>({2, 3});
+  const ErasureProfile profile{parity_count == 2 ? uint8_t{3} : data_count, parity_count};
+  options.pool.coding = {profile, random.draw_element<Duration>({0s, 0s, 200ms, 2s}),
+                         random.draw_element({1, 100})};
+  options.pool.pg_count = std::min(options.pool.pg_count, 4U);
+  if (parity_count == 2 && options.zone_count == 2) {
+    options.rack_count = options.rack_count / 2 * 3;
+    options.zone_count = 3;
+  }
+  options.rack_count = std::max(options.rack_count, 3U);
+  const auto count_hosts = [&] {
+    uint32_t count = 0;
+    for (uint32_t id = 0; id < options.node_count; ++id) {
+      count += id / options.rack_count % options.nodes_per_host == 0;
+    }
+    return count;
+  };
+  const size_t host_count = profile.get_slot_count() + random.draw_element({0, 1, 1, 2});
+  while (count_hosts() < host_count) ++options.node_count;
+
+  ShardOptions& shards = options.node.pg.shards;
+  shards.check_interval = random.draw_element<Duration>({2s, 5s, 20s});
+  shards.gap_delay = random.draw_element<Duration>({100ms, 1s, 10s});
+  vary_option(random, shards.decoded_cache_bytes, {0});
+  vary_option(random, shards.min_hedge_delay, {1ms});
+}
+
 }  // namespace
 
-ClusterOptions draw_cluster_options(SeededRandom& random) {
+ClusterOptions draw_cluster_options(SeededRandom& random, bool is_coded) {
   ClusterOptions options{.is_damping_enabled = random.draw_bool()};
   draw_topology(random, options);
   vary_option(random, options.network.max_latency, {200us, 2ms, 15ms});
@@ -128,6 +158,10 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
   vary_option(random, options.client.send_timeout, {200ms, 2s});
   if (random.draw_bool(0.3)) draw_cpu_options(random, options);
   draw_datagram_options(random, options);
+  if (is_coded) {
+    draw_coding(random, options);
+    return options;
+  }
   // An upgraded cluster runs at this level until it is finalized, which zones require.
   if (options.zone_count == 0 && random.draw_bool(0.15)) options.feature_level = kMinFeatureLevel;
   return options;

@@ -6,6 +6,6 @@ namespace reckon::simulation {
 
 // Draws a topology, and sizes and intervals so small that a run of seconds reaches the paths that
 // take a production cluster days.
-ClusterOptions draw_cluster_options(SeededRandom& random);
+ClusterOptions draw_cluster_options(SeededRandom& random, bool is_coded);
 
 }  // namespace reckon::simulation

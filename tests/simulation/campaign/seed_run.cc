@@ -80,16 +80,17 @@ void abort_late_uploads(CheckedCluster& cluster, UploadRecord& uploads) {
 
 }  // namespace
 
-uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_deployment_faults) {
+uint64_t run_seed(uint64_t seed, const SeedOptions& seed_options) {
   SeededRandom random(seed);
   // Only a long run lets requests expire.
   const Duration duration = random.draw_bool(0.05) ? 80s : random.draw_duration(5s, 20s);
   const double durability_check_fraction = random.draw_element({0.01, 0.01, 0.1});
-  const ClusterOptions options = draw_cluster_options(random);
+  const ClusterOptions options = draw_cluster_options(random, seed_options.is_coded);
   CheckedCluster cluster(random.draw_bits(), options, durability_check_fraction);
-  spdlog::info("monitors={} nodes={} zones={} racks={} replicas={} pgs={}", options.monitor_count,
-               options.node_count, options.zone_count, options.rack_count,
-               options.pool.replica_count, options.pool.pg_count);
+  spdlog::info("monitors={} nodes={} zones={} racks={} replicas={} pgs={} code={}",
+               options.monitor_count, options.node_count, options.zone_count, options.rack_count,
+               options.pool.replica_count, options.pool.pg_count,
+               options.pool.coding ? fmt::format("{}", *options.pool.coding->profile) : "none");
 
   std::optional<S3Workload> s3_workload;
   if (random.draw_bool(0.25)) s3_workload.emplace(cluster, duration, /*bucket_probability=*/0.2);
@@ -97,7 +98,7 @@ uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_depl
   FaultContext context(cluster, duration);
   context.background_tasks.spawn(supervise_cluster(context));
   std::vector<Fault> faults = draw_enabled_faults(context.random);
-  if (has_deployment_faults) add_deployment_faults(context, faults);
+  if (seed_options.has_deployment_faults) add_deployment_faults(context, faults);
   context.tasks.spawn(inject_faults(context, duration, std::move(faults)));
   cluster.wait_until([&](SimulatedCluster&) -> Result<void> {
     if (!workload.is_finished() || (s3_workload && !s3_workload->is_finished())) {
@@ -122,9 +123,10 @@ uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_depl
   if (uploads) abort_late_uploads(cluster, *uploads);
   cluster.wait_until(check_chunk_collection);
   RECKON_ASSERT(cluster.get_time() <= collection_deadline, "liveness: chunks were collected late");
+  if (options.pool.coding) cluster.wait_until(check_shard_convergence);
   context.background_tasks.cancel_all();
   const unsigned lasting_fault_count =
-      std::max(random.draw_bool(0.4) ? 1U : 0U, min_lasting_fault_count);
+      std::max(random.draw_bool(0.4) ? 1U : 0U, seed_options.min_lasting_fault_count);
   for (unsigned index = 0; index < lasting_fault_count; ++index) {
     check_service_during_lasting_faults(cluster);
     cluster.check_final_state();

@@ -84,7 +84,7 @@ void CheckedCluster::wait_until(const std::function<Result<void>(SimulatedCluste
 
 void CheckedCluster::check_final_state() {
   history_.check_operations();
-  wait_until(check_convergence);
+  wait_until(check_shard_convergence);
   wait_until(check_reported_health);
   wait_until(check_all_disks);
   SimulatedClient& client = add_client();
@@ -97,11 +97,12 @@ void CheckedCluster::check_final_state() {
 void CheckedCluster::check_survival_of_maximum_loss() {
   const PgId pg = locate_key("any");
   const uint32_t replica_count = get_options().pool.replica_count;
-  wait_until(check_convergence);
+  wait_until(check_shard_convergence);
   ReplicaSet lost_nodes = get_replica_set(pg);
   lost_nodes.erase(lost_nodes.begin() + get_random().draw_integer(0, replica_count - 1));
   if (get_options().pool.failure_domain == FailureDomain::Zone && !lost_nodes.empty() &&
       count_domains(*this, &NodeOptions::zone) >= replica_count) {
+    if (get_options().pool.coding) lost_nodes.resize(1);
     const std::string& zone = get_node(lost_nodes.front()).get_options().zone;
     for (SimulatedNode& node : get_nodes()) {
       if (node.get_options().zone == zone && node.get_id() != lost_nodes.front()) {

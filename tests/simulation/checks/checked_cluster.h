@@ -6,6 +6,8 @@
 #include "simulation/checks/log_checker.h"
 #include "simulation/checks/map_checker.h"
 #include "simulation/checks/quorum_checker.h"
+#include "simulation/checks/shard_checker.h"
+#include "simulation/checks/shard_convergence.h"
 
 namespace reckon::simulation {
 
@@ -28,6 +30,7 @@ class CheckedCluster : public SimulatedCluster {
   CheckedCluster(uint64_t seed, ClusterOptions options, double durability_check_fraction = 1);
 
   History& get_history() { return history_; }
+  ShardChecker& get_shard_checker() { return shard_checker_; }
   const BootRecorder& get_boots() const { return boots_; }
   std::vector<MapPointer> list_maps_since(Epoch first_epoch) const {
     return map_checker_.list_maps_since(first_epoch);
@@ -44,8 +47,9 @@ class CheckedCluster : public SimulatedCluster {
   void check_final_state();
 
   // Follows check_final_state(). Cuts the power of R - 1 nodes and a minority of the monitors for
-  // good; in a zone pool, one of those nodes takes its zone along. With no operator, every key must
-  // then read back, and every pg accept a write if R hosts remain.
+  // good; in a zone pool, one of those nodes takes its zone along, and is the only one if the pool
+  // is coded. With no operator, every key must then read back, and every pg accept a write if R
+  // hosts remain.
   void check_survival_of_maximum_loss();
 
  private:
@@ -56,6 +60,7 @@ class CheckedCluster : public SimulatedCluster {
   MapChecker map_checker_;
   QuorumChecker quorum_checker_;
   LogChecker log_checker_;
+  ShardChecker shard_checker_{*this, log_checker_};
   History history_;
   BootRecorder boots_{*this};
   bool checks_claims_periodically_ = true;

@@ -40,7 +40,15 @@ void LogChecker::check_claims() {
 
 void LogChecker::observe_frame(const SentFrame& sent) {
   if (const auto append = decode_message<AppendRequest>(sent)) {
+    report_new_locators(*append);
     record_proposals(append->pg, append->activation, append->entries);
+  } else if (const auto vote = decode_message<ConfirmVersionsRequest>(sent)) {
+    // Shards may be erased on this evidence, even if every store that has it then stops.
+    const SimulatedNode* const sender = cluster_.find_node(sent.source);
+    for (const VersionCheck& check : vote->checks) {
+      if (!check.coding || sender == nullptr) continue;
+      commit_proposals(*sender, check.view.pg, check.view.record.writable.id, check.view.committed);
+    }
   } else if (const auto stage = decode_message<StageRequest>(sent)) {
     record_proposals(stage->pg, stage->activation.id, stage->tail);
     commit_proposals(cluster_.get_node(stage->sender), stage->pg, stage->record.writable.id,
@@ -48,11 +56,23 @@ void LogChecker::observe_frame(const SentFrame& sent) {
   }
 }
 
+void LogChecker::report_new_locators(const AppendRequest& append) {
+  PgLog& log = logs_[append.pg];
+  for (const LogEntry& entry : append.entries) {
+    const ObjectInfo& info = entry.object.info;
+    if (locator_observer_ && info.is_coded() && !info.is_disputed &&
+        info.sequence > log.committed &&
+        !log.proposals[append.activation].contains(info.sequence)) {
+      locator_observer_(append.pg, append.activation, ShardId::from_locator(info));
+    }
+  }
+}
+
 void LogChecker::record_proposals(PgId pg, ActivationId activation,
                                   const std::vector<LogEntry>& entries) {
   for (const LogEntry& entry : entries) {
     const RequestRow row{entry.request_id, entry.get_sequence(), entry.outcome};
-    logs_[pg].proposals[activation][row.sequence] = {row, entry.object.key, entry.object.info.kind};
+    logs_[pg].proposals[activation][row.sequence] = {row, entry.object.key, entry.object.info};
   }
 }
 
@@ -61,14 +81,23 @@ void LogChecker::commit_proposals(const SimulatedNode& node, PgId pg, Activation
   PgLog& log = logs_[pg];
   std::map<Sequence, Proposal>& proposals = log.proposals[activation];
   while (!proposals.empty() && proposals.begin()->first <= through) {
-    const auto [row, key, kind] = std::move(proposals.extract(proposals.begin()).mapped());
+    const auto [row, key, info] = std::move(proposals.extract(proposals.begin()).mapped());
     record_commit(node, pg, row);
-    if (row.outcome == MutationOutcome::Applied) log.versions[key][row.sequence] = kind;
+    if (row.outcome != MutationOutcome::Applied) continue;
+    log.versions[key][row.sequence] = info.kind;
+    ObjectInfo& latest = log.latest_rows[key];
+    if (latest.sequence >= info.sequence) continue;
+    RECKON_ASSERT(
+        !info.is_coded() || info.is_disputed || latest.get_version() <= info.get_version(),
+        "P1: the locator of version {} of pg {} replaced version {}", info.get_version(), pg,
+        latest.get_version());
+    latest = info;
   }
 }
 
 void LogChecker::record_commit(const SimulatedNode& node, PgId pg, const RequestRow& row) {
   PgLog& log = logs_[pg];
+  log.committed = std::max(log.committed, row.sequence);
   const auto [first_row, is_new] = log.rows.try_emplace(row.sequence, row);
   RECKON_ASSERT(first_row->second == row, "P1: {} committed a second entry at sequence {} of pg {}",
                 node.get_name(), row.sequence, pg);

@@ -19,11 +19,21 @@ class LogChecker {
   void collect_commits();
   void check_claims();
 
+  // These return what is known to be committed. The rows are by key, and include tombstones.
+  Sequence get_committed(PgId pg) { return logs_[pg].committed; }
+  const std::map<std::string, ObjectInfo>& get_latest_rows(PgId pg) {
+    return logs_[pg].latest_rows;
+  }
+  // Calls `observer` when a primary first sends an undisputed locator that replaces content.
+  void set_locator_observer(std::function<void(PgId, ActivationId, ShardId)> observer) {
+    locator_observer_ = std::move(observer);
+  }
+
  private:
   struct Proposal {
     RequestRow row;
     std::string key;
-    ObjectKind kind;
+    ObjectInfo info;
   };
 
   struct PgLog {
@@ -33,9 +43,12 @@ class LogChecker {
     absl::flat_hash_map<RequestId, Sequence> sequences;
     // The kind of each applied version, by key.
     std::map<std::string, std::map<Sequence, ObjectKind>> versions;
+    std::map<std::string, ObjectInfo> latest_rows;
+    Sequence committed = 0;
   };
 
   void observe_frame(const SentFrame& sent);
+  void report_new_locators(const AppendRequest& append);
   void record_proposals(PgId pg, ActivationId activation, const std::vector<LogEntry>& entries);
   void commit_proposals(const SimulatedNode& node, PgId pg, ActivationId activation,
                         Sequence through);
@@ -49,6 +62,7 @@ class LogChecker {
   // Separate from the simulation's, so that the fraction does not change the run.
   SeededRandom sampling_random_{1};
   std::map<PgId, PgLog> logs_;
+  std::function<void(PgId, ActivationId, ShardId)> locator_observer_;
   // How far collect_commits() has read each replica in each of its activations.
   std::map<std::tuple<NodeId, PgId, ActivationId>, Sequence> collected_through_;
 };

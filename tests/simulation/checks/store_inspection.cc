@@ -31,6 +31,24 @@ Result<StoredObject> StoreCopy::read_object(PgId pg, std::string_view key) {
   return simulation_.wait_for(object);
 }
 
+std::vector<std::pair<PgId, IndexedShard>> StoreCopy::list_shards() {
+  std::vector<std::pair<PgId, IndexedShard>> shards;
+  if (store_ == nullptr) return shards;
+  for (const PgId set : store_->get_shards().list_sets()) {
+    for (std::optional<Sequence> version = 0; version;) {
+      const ShardScan scan =
+          simulation_.wait_for(store_->get_shards().scan_shards(set, *version, kUnlimitedCount));
+      for (const IndexedShard& shard : scan.shards) shards.emplace_back(set, shard);
+      version = scan.next_version;
+    }
+  }
+  return shards;
+}
+
+Result<Shard> StoreCopy::read_shard(PgId set, ShardId id) {
+  return simulation_.wait_for(store_->get_shards().read_shard(set, id));
+}
+
 Result<void> check_disk_integrity(SimulatedNode& node) {
   StoreCopy copy(node.get_disk().take_snapshot(), node.get_store_options());
   if (!copy.get_store()) {
@@ -51,6 +69,17 @@ Result<void> check_disk_integrity(SimulatedNode& node) {
                           object.info.sequence, pg, node.get_name());
       }
     }
+  }
+  for (const auto& [set, shard] : copy.list_shards()) {
+    if (!copy.read_shard(set, shard.id)) {
+      return make_error(ErrorCode::Corrupt, "version {} of shard set {} is corrupt on {}",
+                        shard.id.version, set, node.get_name());
+    }
+  }
+  if (copy.get_store()->get_shards().list_contents() !=
+      node.get_store()->get_shards().list_contents()) {
+    return make_error(ErrorCode::Corrupt, "a restart of {} would change its shards",
+                      node.get_name());
   }
   return {};
 }

@@ -18,6 +18,9 @@ class StoreCopy {
   // Null if the store cannot be opened.
   Store* get_store() const { return store_; }
   Result<StoredObject> read_object(PgId pg, std::string_view key);
+  // Returns each shard with its set.
+  std::vector<std::pair<PgId, IndexedShard>> list_shards();
+  Result<Shard> read_shard(PgId set, ShardId id);
 
  private:
   Simulation simulation_;

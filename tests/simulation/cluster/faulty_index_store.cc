@@ -76,7 +76,7 @@ void FaultyIndexStore::read_object(PgId pg, std::string_view key, ByteRange rang
   const WrongRow* const row = find_wrong_row(pg, key);
   if (row == nullptr) return store_.read_object(pg, key, range, std::move(on_done));
   StoredObject object = row->object;
-  if (object.info.kind == ObjectKind::Inline) {
+  if (object.info.kind == ObjectKind::Inline && !object.info.is_coded()) {
     object.data = object.data.slice(range.offset, range.length);
   }
   on_done(std::move(object));
@@ -129,9 +129,11 @@ PgContents FaultyIndexStore::get_contents(PgId pg) const {
   PgContents contents = store_.get_contents(pg);
   for (const IndexedObject& row : list_wrong_scan_rows()) {
     if (row.pg != pg) continue;
-    if (const ObjectInfo hidden = store_.find_object(pg, row.key); hidden.exists()) {
-      contents.digest += -VersionDigest::from_version(row.key, hidden.sequence);
-    }
+    const ObjectInfo hidden = store_.find_object(pg, row.key);
+    if (hidden.exists()) contents.digest += -VersionDigest::from_version(row.key, hidden.sequence);
+    if (hidden.is_coded()) contents.locator_digest += -ShardId::from_locator(hidden).get_digest();
+    if (row.info.is_coded())
+      contents.locator_digest += ShardId::from_locator(row.info).get_digest();
     if (row.info.exists())
       contents.digest += VersionDigest::from_version(row.key, row.info.sequence);
   }

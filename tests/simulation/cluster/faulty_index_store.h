@@ -14,7 +14,7 @@ enum class IndexFaultScope : uint8_t {
 // Forwards to a store, but returns chosen index rows as outdated, missing or resurrected.
 class FaultyIndexStore final : public Store {
  public:
-  explicit FaultyIndexStore(Store& store) : store_(store) {}
+  FaultyIndexStore(Store& store, ShardStore& shards) : store_(store), shards_(shards) {}
 
   // Returns `object` for its key, until the store is given the current version again or a later
   // one. With the default `object.info`, the row is missing.
@@ -36,7 +36,7 @@ class FaultyIndexStore final : public Store {
   std::vector<RangeDigest> list_expiring_ranges(PgId pg) const override;
 
   StoreId get_store_id() const override { return store_.get_store_id(); }
-  ShardStore& get_shards() override { return store_.get_shards(); }
+  ShardStore& get_shards() override { return shards_; }
   StoreUsage get_usage() const override { return store_.get_usage(); }
   StoreStatistics get_statistics() const override { return store_.get_statistics(); }
   bool is_over_budget() const override { return store_.is_over_budget(); }
@@ -118,6 +118,7 @@ class FaultyIndexStore final : public Store {
   std::vector<IndexedObject> list_wrong_scan_rows() const;
 
   Store& store_;
+  ShardStore& shards_;
   std::map<std::pair<PgId, std::string>, WrongRow> wrong_rows_;
 };
 

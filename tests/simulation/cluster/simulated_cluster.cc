@@ -9,6 +9,18 @@ std::vector<Address> make_monitor_addresses(uint32_t monitor_count) {
   return addresses;
 }
 
+// Returns the highest version of a pg's record or table in any running monitor, or null.
+template <typename Value>
+const Value* find_latest_value(const std::deque<SimulatedMonitor>& monitors,
+                               const Value* (Monitor::*find_value)(PgId) const, PgId pg) {
+  const Value* latest = nullptr;
+  for (const SimulatedMonitor& monitor : monitors) {
+    const Value* value = monitor.get_map() ? (monitor.get_monitor()->*find_value)(pg) : nullptr;
+    if (value && (!latest || value->version > latest->version)) latest = value;
+  }
+  return latest;
+}
+
 }  // namespace
 
 SimulatedClient::SimulatedClient(SimulatedMachine& machine, const ClientCoreOptions& options)
@@ -26,6 +38,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
           admin_process_, admin_process_.get_messenger(),
           make_monitor_addresses(options_.monitor_count))) {
   get_network().get_options() = options_.network;
+  options_.monitor.allows_erasure_coding = true;
   options_.node.monitor_addresses = make_monitor_addresses(options_.monitor_count);
   options_.client.monitor_addresses = options_.node.monitor_addresses;
 }
@@ -117,7 +130,8 @@ SimulatedNode& SimulatedCluster::add_node() {
   }
   options.host =
       fmt::format("{}-host{}", options.rack, id / options_.rack_count / options_.nodes_per_host);
-  SimulatedNode& node = nodes_.emplace_back(machine, std::move(options), std::move(store_options));
+  SimulatedNode& node =
+      nodes_.emplace_back(machine, std::move(options), std::move(store_options), shard_observer_);
   servers_.push_back(&node);
   node.start();
   return node;
@@ -163,13 +177,11 @@ MapPointer SimulatedCluster::get_latest_map() const {
 }
 
 const PgRecord* SimulatedCluster::find_pg_record(PgId pg) const {
-  const PgRecord* latest = nullptr;
-  for (const SimulatedMonitor& monitor : monitors_) {
-    const PgRecord* record =
-        monitor.get_map() ? monitor.get_monitor()->find_pg_record(pg) : nullptr;
-    if (record && (!latest || record->version > latest->version)) latest = record;
-  }
-  return latest;
+  return find_latest_value(monitors_, &Monitor::find_pg_record, pg);
+}
+
+const SlotTable* SimulatedCluster::find_slot_table(PgId pg) const {
+  return find_latest_value(monitors_, &Monitor::find_slot_table, pg);
 }
 
 PgId SimulatedCluster::locate_key(std::string_view key) const {

@@ -86,6 +86,8 @@ class SimulatedCluster : public Simulation {
   void start();
 
   const ClusterOptions& get_options() const { return options_; }
+  // Applies to the nodes that are added later.
+  void set_shard_observer(ShardObserver* observer) { shard_observer_ = observer; }
 
   // Each starts the process. A spare monitor has an empty directory and is not a member.
   SimulatedMonitor& add_spare_monitor();
@@ -106,6 +108,7 @@ class SimulatedCluster : public Simulation {
   SimulatedMonitor* find_leader();
   MapPointer get_latest_map() const;
   const PgRecord* find_pg_record(PgId pg) const;
+  const SlotTable* find_slot_table(PgId pg) const;
 
   // These two use the latest map. `key` is in the first pool.
   PgId locate_key(std::string_view key) const;
@@ -130,6 +133,7 @@ class SimulatedCluster : public Simulation {
 
   ClusterOptions options_;
   ClusterId cluster_id_;
+  ShardObserver* shard_observer_ = nullptr;
   // The CPU that was created last for each role. The shared one has the empty role.
   std::map<std::string, std::shared_ptr<SimulatedCpu>> latest_cpus_;
   // By role and index.

@@ -41,7 +41,10 @@ void SimulatedNode::start() {
   auto store = open_store(process, process.get_file_system(), store_options_);
   if (!store) return process.stop_with_error(store.error());
   store_ = &process.adopt_object(std::move(*store));
-  faulty_store_ = &process.create_object<FaultyIndexStore>(*store_);
+  auto& shards =
+      process.create_object<ObservedShardStore>(store_->get_shards(), *this, shard_observer_);
+  faulty_store_ = &process.create_object<FaultyIndexStore>(*store_, shards);
+  if (shard_observer_) shard_observer_->record_start(*this);
   node_ = &process.create_object<StorageNode>(options_, process, process.get_transport(),
                                               process.get_file_system(), *faulty_store_);
   if (const Result<void> result = node_->start(); !result) process.stop_with_error(result.error());

@@ -3,6 +3,7 @@
 #include "monitor/monitor.h"
 #include "node/storage_node.h"
 #include "simulation/cluster/faulty_index_store.h"
+#include "simulation/cluster/observed_shard_store.h"
 #include "simulation/runtime/simulation.h"
 #include "store/open_store.h"
 
@@ -66,10 +67,12 @@ class SimulatedMonitor final : public SimulatedServer {
 
 class SimulatedNode final : public SimulatedServer {
  public:
-  SimulatedNode(SimulatedMachine& machine, NodeOptions options, StoreOptions store_options)
+  SimulatedNode(SimulatedMachine& machine, NodeOptions options, StoreOptions store_options,
+                ShardObserver* shard_observer = nullptr)
       : SimulatedServer(machine),
         options_(std::move(options)),
-        store_options_(std::move(store_options)) {}
+        store_options_(std::move(store_options)),
+        shard_observer_(shard_observer) {}
 
   void start() override;
   MapPointer get_map() const override { return get_storage_node() ? node_->get_map() : nullptr; }
@@ -90,6 +93,7 @@ class SimulatedNode final : public SimulatedServer {
  private:
   NodeOptions options_;
   StoreOptions store_options_;
+  ShardObserver* shard_observer_;
   Store* store_ = nullptr;
   FaultyIndexStore* faulty_store_ = nullptr;
   StorageNode* node_ = nullptr;

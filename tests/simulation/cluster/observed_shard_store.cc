@@ -1,0 +1,33 @@
+#include "simulation/cluster/observed_shard_store.h"
+
+namespace reckon::simulation {
+
+Task<Result<uint64_t>> ObservedShardStore::write_shard(PgId set, Shard shard) {
+  const ShardId id = shard.header.get_id();
+  const auto write = pending_writes_.insert(pending_writes_.end(), {set, id});
+  const Result<uint64_t> content_hash = co_await shards_.write_shard(set, std::move(shard));
+  if (observer_ && content_hash && *content_hash == id.content_hash && !write->is_removed) {
+    observer_->record_write(node_, set, id);
+  }
+  pending_writes_.erase(write);
+  co_return content_hash;
+}
+
+Task<void> ObservedShardStore::erase_shard(PgId set, ShardId id) {
+  record_removal(set, id);
+  co_await shards_.erase_shard(set, id);
+}
+
+Task<void> ObservedShardStore::drop_set(PgId set) {
+  record_removal(set, std::nullopt);
+  co_await shards_.drop_set(set);
+}
+
+void ObservedShardStore::record_removal(PgId set, std::optional<ShardId> id) {
+  for (PendingWrite& write : pending_writes_) {
+    write.is_removed |= write.set == set && write.id == id.value_or(write.id);
+  }
+  if (observer_) observer_->record_removal(node_, set, id);
+}
+
+}  // namespace reckon::simulation
