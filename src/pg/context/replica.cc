@@ -103,6 +103,12 @@ bool Replica::has_staged_version(std::string_view key) const {
   });
 }
 
+bool Replica::has_undecided_entries() const {
+  return !get_state().pending.empty() ||
+         std::ranges::any_of(std::views::values(get_state().stages),
+                             [](const Stage& stage) { return !stage.tail.empty(); });
+}
+
 RangeSet Replica::get_intact_claims() const {
   RangeSet ranges = get_state().claims;
   ranges.remove(store_.list_placeholders(pg_));

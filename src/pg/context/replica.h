@@ -60,6 +60,8 @@ class Replica {
   const ObjectInfo* find_pending_version(std::string_view key) const;
   // Returns whether the tail of an undecided stage has an entry for `key`.
   bool has_staged_version(std::string_view key) const;
+  // Returns whether any entry is pending, or in the tail of an undecided stage.
+  bool has_undecided_entries() const;
 
   // Returns the claims to report to the monitors. They omit placeholders, so that no holder is
   // released while it may have the only intact copy of an object.

@@ -168,6 +168,11 @@ void PgHost::handle_find_object(FindObjectRequest request, Responder<ListResult>
     std::erase_if(listing.pg_indexes,
                   [&](uint32_t index) { return !is_quiescent({pool->id, index}); });
   }
+  // The caller asks no other member.
+  for (const uint32_t index : listing.pg_indexes) {
+    Pg* const pg = pgs_.find_pg({pool->id, index});
+    if (pg != nullptr && pg->is_joining()) pg->expedite_peering();
+  }
   list_keys(std::move(listing),
             [responder = std::move(responder)](const Result<ListResult>& result) {
               responder.send_result(result);
@@ -188,11 +193,12 @@ Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
   const auto undecided_keys = std::make_shared<KeySet>();
   for (const uint32_t index : request.pg_indexes) {
     const PgId id{request.pool, index};
-    if (pgs_.find_pg(id) == nullptr) continue;
+    // The client asks another member for a pg that the reply omits.
+    if (const Pg* const pg = pgs_.find_pg(id); pg == nullptr || pg->defers_listing()) continue;
     pass_read_barrier(
         id, std::string(kAllKeys),
         [this, id, undecided_keys, barrier = barriers.emplace_back()](Result<PgView> view) {
-          if (view) {
+          if (view && pgs_.find_pg(id)->is_active()) {
             ActiveMember& member = *pgs_.find_pg(id)->get_membership().get_active_member();
             undecided_keys->merge(
                 member.get_read_barrier().get_undecided_keys().value_or(KeySet()));
@@ -227,7 +233,7 @@ Task<Result<ListResult>> PgHost::list_from_views(const ListRequest& request,
 void PgHost::pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done) {
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr || !pg->is_member()) return on_done(make_ownership_error(id, "a member"));
-  if (key != kAllKeys && pg->get_membership().can_read_while_sealed(key)) {
+  if (pg->get_membership().can_read_while_sealed(key)) {
     RECKON_COUNT_EVENT("pg_read_during_peering");
     const Replica& replica = pg->get_membership().get_replica();
     return on_done(PgView{id, replica.get_record(), replica.get_state().committed});

@@ -46,8 +46,9 @@ Result<void> Membership::check_staged(ActivationId activation) const {
 }
 
 bool Membership::can_read_while_sealed(std::string_view key) const {
-  return is_retained_ && context_.services.has_read_lease() &&
-         replica_.find_pending_version(key) == nullptr && !replica_.has_staged_version(key);
+  if (!is_retained_ || !context_.services.has_read_lease()) return false;
+  if (key == kAllKeys) return !replica_.has_undecided_entries();
+  return replica_.find_pending_version(key) == nullptr && !replica_.has_staged_version(key);
 }
 
 void Membership::set_members(std::vector<Member> members, Epoch epoch) {

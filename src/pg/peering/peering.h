@@ -25,6 +25,8 @@ class Peering {
   // setting outlasts stop_attempts().
   void set_urgent(bool is_urgent);
   bool is_urgent() const { return is_urgent_; }
+  // Returns whether the other members may be serving the pg's reads, so that no attempt is urgent.
+  bool may_delay_attempt() const { return has_read_record_ ? can_delay_attempt() : !is_urgent_; }
 
  private:
   // An attempt's share of a window of the PgContext.

@@ -34,6 +34,10 @@ class Pg {
   // When the pg last became active or inactive, or got other members.
   MonotonicTime get_last_change_time() const { return last_change_time_; }
   bool is_joining() const { return is_member() && !is_active() && !membership_.is_retained(); }
+  // Returns whether this node is a joining primary, and a listing should ask another member.
+  bool defers_listing() const {
+    return is_joining() && is_primary() && peering_.may_delay_attempt();
+  }
   tl::unexpected<Error> make_peering_error() const;
 
   // Ends any activation, and suspends the pg. `members` is the replica set of `epoch`, which may be

@@ -216,6 +216,30 @@ TEST_F(Reads, RetainedMemberDoesNotServeAKeyInItsStagedTail) {
   EXPECT_EQ(read_value(b, "key"), "unavailable");
 }
 
+TEST_F(Reads, RetainedMemberListsOnlyAPgWithoutAnUndecidedEntry) {
+  const auto is_listed_by = [this](SimulatedNode& node) {
+    const Future<Result<ListResult>> result;
+    node.get_process().defer([&] {
+      get_pg_host(node).list_keys({.pool = pg.pool, .pg_indexes = {pg.index}, .max_entry_count = 9},
+                                  result.get_callback());
+    });
+    return !cluster.wait_for(result).value().pg_indexes.empty();
+  };
+  put_value(a, "key", "value");
+  wait_for_convergence();
+  put_unreplicated_value(a, "new", "value");
+  holds.hold_messages<AppendRequest>();
+  FrameHold& stages = holds.hold_messages<StageRequest>();
+  change_nodes(NodeAction::Drain, {c});
+  wait_for_frame(stages);
+  EXPECT_FALSE(is_listed_by(a));
+  EXPECT_TRUE(is_listed_by(b));
+
+  holds.release_frames(stages);
+  wait_until([&] { return get_stored_version(a, "new") > 0; });
+  EXPECT_FALSE(is_listed_by(b));
+}
+
 class ShortMapHistory : public Scenario {
  protected:
   ShortMapHistory()

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/key_lister.h"
 #include "protocol/feature_level_messages.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -26,7 +27,8 @@ class ZoneFailure : public testing::Test {
     return options;
   }
 
-  ZoneFailure() {
+  explicit ZoneFailure(const ClusterOptions& options = make_options())
+      : cluster(1, options, /*durability_check_fraction=*/0.1) {
     write_every_key();
     for (SimulatedNode& node : cluster.get_nodes()) {
       if (node.get_options().zone == leader.get_options().zone) zone_nodes.push_back(&node);
@@ -51,7 +53,7 @@ class ZoneFailure : public testing::Test {
         map->get_nodes(), [&](const NodeInfo& node) { return map->get_liveness(node.id).is_in; });
   }
 
-  CheckedCluster cluster{1, make_options(), /*durability_check_fraction=*/0.1};
+  CheckedCluster cluster;
   SimulatedClient& client = cluster.add_client();
   SimulatedMonitor& leader = *cluster.find_leader();
   std::vector<SimulatedNode*> zone_nodes;
@@ -89,6 +91,46 @@ TEST_F(ZoneFailure, FirstNodeThatReturnsJoinsFewPgsAndNoOtherIsMarkedOut) {
   EXPECT_GT(joined_count, 0);
   EXPECT_LT(joined_count, kPgCount / 3);
   for (SimulatedNode* const node : std::span(zone_nodes).subspan(1)) node->start();
+  cluster.check_final_state();
+}
+
+class ListingInAZoneFailure : public ZoneFailure {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = ZoneFailure::make_options();
+    options.node.pg.idle_peering_interval = 1s;
+    return options;
+  }
+
+  ListingInAZoneFailure() : ZoneFailure(make_options()) {}
+
+  // Lists the pool as soon as `count` nodes are up.
+  void expect_listing_without_peering(int64_t count) {
+    const auto count_up_nodes = [this] {
+      const MapPointer map = cluster.get_latest_map();
+      return std::ranges::count_if(
+          map->get_nodes(), [&](const NodeInfo& node) { return map->get_liveness(node.id).is_up; });
+    };
+    while (count_up_nodes() != count) cluster.run_for(10ms);
+    cluster.run_for(200ms);
+    const uint64_t wait_count = get_event_counts()["pg_request_waited_for_peering"];
+    const Result<ListPage> page =
+        cluster.wait_for(list_objects(client.get_core().get_router(), "default", {}));
+    EXPECT_EQ(page.value().objects.size(), kKeyCount);
+    EXPECT_EQ(get_event_counts()["pg_request_waited_for_peering"], wait_count);
+    const ClusterStatus status = cluster.wait_for(cluster.call_admin(GetStatusRequest{})).value();
+    EXPECT_GT(status.pgs.get_count(PgState::Peering), kPgCount / 3);
+  }
+};
+
+TEST_F(ListingInAZoneFailure, MakesNoPeeringUrgent) {
+  // Until the watermark arrives, the last write of a pg is undecided on the other members.
+  cluster.run_for(100ms);
+  for (SimulatedNode* const node : zone_nodes) node->crash();
+  expect_listing_without_peering(16);
+  cluster.run_for(8s);
+  for (SimulatedNode* const node : zone_nodes) node->start();
+  expect_listing_without_peering(24);
   cluster.check_final_state();
 }
 
