@@ -191,7 +191,6 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
     return refuse_request(make_overload_error(admission),
                           request_class.scheduler.get_queue_delay());
   }
-  pg_host_->get_context().recovery_throttle.record_client_request();
   auto on_done = [this, &request_class, header = RequestHeader{header.map_stamp, header.client_id},
                   size_bytes, start_time, trace, responder = std::move(responder)](
                      Result<decltype(Request::Reply::body)> result, Duration peering_delay = 0s,
@@ -199,6 +198,12 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
     request_class.admission.release_request(size_bytes);
     const MonotonicTime time = scheduler_.get_time();
     request_class.statistics.record_latency(time - start_time);
+    if (result) {
+      using enum BackgroundPacer::SampleKind;
+      pg_host_->get_context().recovery_throttle.record_latency(
+          request_class.access == PoolAccess::Read ? Read : Write,
+          time - start_time - peering_delay, time);
+    }
     tracker_.finish_request(trace, time,
                             result ? std::optional(get_read_size(*result)) : std::nullopt);
     send_result(header, responder, std::move(result), queue_delay, peering_delay);

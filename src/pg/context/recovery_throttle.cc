@@ -3,7 +3,7 @@
 namespace reckon {
 namespace {
 
-constexpr Duration kClientTrafficWindow = 200ms;
+constexpr Duration kMaxPause = 500ms;
 // How long a page may wait for the others.
 constexpr Duration kPageQueueDelay = 500ms;
 
@@ -11,25 +11,35 @@ constexpr Duration kPageQueueDelay = 500ms;
 
 RecoveryThrottle::Permit::Permit(RecoveryThrottle& throttle, size_t copy_count)
     : throttle_(throttle), position_(throttle.queue_.emplace(copy_count, grant_)) {
+  throttle_.pacer_.set_working(true, throttle_.scheduler_.get_time());
   throttle_.schedule_grants();
 }
 
 RecoveryThrottle::Permit::~Permit() {
   if (grant_.is_ready()) {
-    --throttle_.granted_count_;
-    throttle_.schedule_grants();
+    throttle_.release_permit();
   } else {
     throttle_.queue_.erase(position_);
+  }
+  if (throttle_.granted_count_ == 0 && throttle_.queue_.empty()) {
+    throttle_.pacer_.set_working(false, throttle_.scheduler_.get_time());
   }
 }
 
 RecoveryThrottle::RecoveryThrottle(Scheduler& scheduler, const PgOptions& options)
     : scheduler_(scheduler), options_(options), grant_timer_(scheduler) {}
 
-bool RecoveryThrottle::has_client_traffic() {
-  const MonotonicTime now = scheduler_.get_time();
-  if (std::exchange(has_new_client_request_, false)) busy_until_ = now + kClientTrafficWindow;
-  return now < busy_until_;
+size_t RecoveryThrottle::get_permit_limit() const {
+  const double window = std::max(1.0, pacer_.get_window(scheduler_.get_time()));
+  return std::min(options_.recovery_concurrency,
+                  static_cast<size_t>(std::min(permit_limit_, window)));
+}
+
+size_t RecoveryThrottle::get_max_page_bytes() const {
+  const double window = pacer_.get_window(scheduler_.get_time());
+  if (window >= BackgroundPacer::kMaxWindow) return SIZE_MAX;
+  const size_t page_count = std::min(granted_count_ + queue_.size(), get_permit_limit());
+  return options_.busy_copy_page_bytes * std::max(1.0, window / static_cast<double>(page_count));
 }
 
 void RecoveryThrottle::record_page(uint64_t page_bytes, size_t page_count, Duration duration) {
@@ -47,20 +57,33 @@ void RecoveryThrottle::record_page(uint64_t page_bytes, size_t page_count, Durat
   schedule_grants();
 }
 
-bool RecoveryThrottle::can_grant_permit() {
-  const size_t weight = has_client_traffic() ? options_.busy_copy_page_weight : 1;
-  return !queue_.empty() && granted_count_ < get_permit_limit() &&
-         granted_count_ * weight < options_.recovery_concurrency;
+void RecoveryThrottle::release_permit() {
+  const MonotonicTime now = scheduler_.get_time();
+  if (const double window = pacer_.get_window(now); --granted_count_ == 0 && window < 1) {
+    const auto pause = (now - last_grant_time_) * (1 / window - 1);
+    pause_end_time_ = now + std::min(std::chrono::duration_cast<Duration>(pause), kMaxPause);
+  }
+  schedule_grants();
+}
+
+bool RecoveryThrottle::can_grant_permit() const {
+  return !queue_.empty() && granted_count_ < get_permit_limit();
 }
 
 // Grants run from a timer, because a permit may be destroyed while its task is being cancelled.
 void RecoveryThrottle::schedule_grants() {
-  if (!can_grant_permit() || grant_timer_.is_running()) return;
-  grant_timer_.start(0s, [this] {
-    while (can_grant_permit()) {
+  if (!can_grant_permit()) return;
+  const auto get_pause = [this]() -> Duration {
+    const MonotonicTime now = scheduler_.get_time();
+    return queue_.begin()->first <= 1 ? 0s : std::max(pause_end_time_, now) - now;
+  };
+  grant_timer_.start(get_pause(), [this, get_pause] {
+    while (can_grant_permit() && get_pause() == 0s) {
       ++granted_count_;
+      last_grant_time_ = scheduler_.get_time();
       queue_.extract(queue_.begin()).mapped().get_callback()();
     }
+    schedule_grants();
   });
 }
 

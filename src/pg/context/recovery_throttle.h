@@ -3,15 +3,21 @@
 #include <algorithm>
 #include <map>
 
+#include "pg/context/background_pacer.h"
 #include "pg/context/pg_options.h"
 #include "runtime/task.h"
 
 namespace reckon {
 
-// Limits the copy pages that one node has in flight, and makes them yield to client traffic.
+// Limits the steps of background work, such as copy pages, that one node has in flight, and makes
+// them yield to client traffic.
 class RecoveryThrottle {
  public:
-  // A position in the queue and then the right to copy one page, until it is destroyed.
+  // The `copy_count` of work that restores no redundancy.
+  static constexpr size_t kLowestPriority = SIZE_MAX;
+
+  // A position in the queue and then the right to run one step, until it is destroyed. Its owner
+  // must not wait for a second one.
   class Permit {
    public:
     // Permits are granted by ascending `copy_count`, then in order of creation.
@@ -30,10 +36,13 @@ class RecoveryThrottle {
 
   RecoveryThrottle(Scheduler& scheduler, const PgOptions& options);
 
-  void record_client_request() { has_new_client_request_ = true; }
+  void record_latency(BackgroundPacer::SampleKind kind, Duration latency, MonotonicTime now) {
+    pacer_.record_latency(kind, latency, now);
+  }
 
-  // Returns whether the node has recently served a client.
-  bool has_client_traffic();
+  // Returns the size of a page that leaves each other permit its share of the pacer's window.
+  // Requires that one is granted.
+  size_t get_max_page_bytes() const;
 
   // Returns how many permits there are for each granted one. Requires that one is granted.
   size_t count_permits_per_grant() const {
@@ -48,10 +57,9 @@ class RecoveryThrottle {
  private:
   static constexpr double kMinPermitCount = 2;
 
-  size_t get_permit_limit() const {
-    return std::min(options_.recovery_concurrency, static_cast<size_t>(permit_limit_));
-  }
-  bool can_grant_permit();
+  size_t get_permit_limit() const;
+  void release_permit();
+  bool can_grant_permit() const;
   void schedule_grants();
 
   Scheduler& scheduler_;
@@ -60,8 +68,10 @@ class RecoveryThrottle {
   double permit_limit_ = 2 * kMinPermitCount;
   Duration min_page_duration_ = Duration::max();
   std::multimap<size_t, Future<>> queue_;
-  bool has_new_client_request_ = false;
-  MonotonicTime busy_until_;
+  BackgroundPacer pacer_;
+  MonotonicTime last_grant_time_;
+  // Until then, only data with at most one copy gets a permit.
+  MonotonicTime pause_end_time_ = MonotonicTime::min();
   Timer grant_timer_;
 };
 

@@ -57,7 +57,7 @@ std::optional<Recovery::CopyPlan> Recovery::plan_claim() const {
   const RangeSet missing = claims.get_missing(history);
   if (claims.ranges.size() > node_.options.max_range_count) {
     RECKON_COUNT_EVENT("pg_range_limit_reached");
-    return CopyPlan{missing.ranges.back(), 0, true};
+    return CopyPlan{missing.ranges.back(), /*copy_count=*/0};
   }
   const size_t copy_count = count_fewest_copies(missing);
   const StoreUsage usage = node_.store.get_usage();
@@ -67,7 +67,7 @@ std::optional<Recovery::CopyPlan> Recovery::plan_claim() const {
                            missing, has_space)) {
     return std::nullopt;
   }
-  return CopyPlan{missing.ranges.back(), copy_count, false};
+  return CopyPlan{missing.ranges.back(), copy_count};
 }
 
 std::optional<Recovery::CopyPlan> Recovery::plan_replacement() const {
@@ -139,23 +139,14 @@ Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
   }
   const RecoveryThrottle::Permit permit(node_.recovery_throttle, plan.copy_count);
   co_await permit.wait_for_grant();
-  if (plan.is_urgent || !node_.recovery_throttle.has_client_traffic()) {
-    co_return co_await copy_idle_page(plan);
-  }
-  // The permit stays unused for as long as the page took, so slower nodes get less recovery load.
-  const MonotonicTime start_time = node_.scheduler.get_time();
-  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan, node_.options.busy_copy_page_bytes));
-  co_await node_.sync_store();
-  co_await sleep_for(node_.scheduler, node_.scheduler.get_time() - start_time);
-  co_return {};
-}
 
-// While few pgs are copying, each uses the spare permits for larger pages, and to fetch one page
-// while another is being written.
-Task<Result<void>> Recovery::copy_idle_page(CopyPlan plan) {
+  // While few pgs are copying, each uses the spare permits for larger pages, and to fetch one page
+  // while another is being written.
   const size_t permit_count = node_.recovery_throttle.count_permits_per_grant();
   const size_t scale = std::clamp<size_t>(permit_count / 2, 1, kMaxPageScale);
-  const size_t page_bytes = page_sizer_.get_page_bytes(scale * node_.options.idle_copy_page_bytes);
+  const size_t page_bytes =
+      std::min(page_sizer_.get_page_bytes(scale * node_.options.idle_copy_page_bytes),
+               node_.recovery_throttle.get_max_page_bytes());
   const MonotonicTime start_time = node_.scheduler.get_time();
   RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan, page_bytes));
   page_sizer_.record_page(page_bytes, node_.scheduler.get_time() - start_time);

@@ -38,8 +38,6 @@ class Recovery {
     SequenceRange gap;
     // The fewest live holders of any missing range.
     size_t copy_count = 0;
-    // Urgent copying does not yield to client traffic.
-    bool is_urgent = false;
     CopyMode mode = CopyMode::ClaimRange;
     // See find_fallback_holder().
     std::optional<NodeId> fallback_holder;
@@ -56,7 +54,6 @@ class Recovery {
 
   Task<void> run_recovery();
   Task<Result<void>> copy_throttled_page(CopyPlan plan);
-  Task<Result<void>> copy_idle_page(CopyPlan plan);
   Task<Result<void>> copy_page(CopyPlan plan, uint32_t max_bytes);
   Task<Result<void>> dispute_one_sided_versions(const FetchedPage& fetched);
   Task<void> fetch_intact_copies(CopyReply& page);

@@ -90,9 +90,14 @@ Task<Result<ShardAcknowledgement>> ShardService::execute_request(WritePlaceholde
 }
 
 Task<Result<ReadShardRequest::Reply>> ShardService::execute_request(ReadShardRequest request) {
-  if (!request.is_background) context_.recovery_throttle.record_client_request();
+  const MonotonicTime start_time = context_.scheduler.get_time();
   Result<Shard> shard = co_await shards_.read_shard(request.target.get_set(), request.id);
   RECKON_CO_RETURN_IF_ERROR(shard);
+  if (!request.is_background) {
+    const MonotonicTime now = context_.scheduler.get_time();
+    context_.recovery_throttle.record_latency(BackgroundPacer::SampleKind::Read, now - start_time,
+                                              now);
+  }
   if (request.is_header_only) co_return ReadShardRequest::Reply{.header = std::move(shard->header)};
   ++statistics_.read_count;
   statistics_.read_bytes += shard->data.size();

@@ -1,0 +1,80 @@
+#include "pg/context/background_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+namespace reckon {
+namespace {
+
+class BackgroundPacerTest : public testing::Test {
+ protected:
+  using Kind = BackgroundPacer::SampleKind;
+
+  // Records a sample every 5 ms, and returns the mean window of the second half of `duration`.
+  double run_requests(Duration duration, Kind kind,
+                      const std::function<Duration(double window)>& compute_latency) {
+    const int64_t sample_count = duration / 5ms;
+    double window_sum = 0;
+    for (int64_t index = 0; index < sample_count; ++index) {
+      now_ += 5ms;
+      pacer_.record_latency(kind, compute_latency(pacer_.get_window(now_)), now_);
+      if (2 * index >= sample_count) window_sum += pacer_.get_window(now_);
+    }
+    return 2 * window_sum / static_cast<double>(sample_count);
+  }
+
+  double run_reads(Duration duration, Duration latency) {
+    return run_requests(duration, Kind::Read, [=](double) { return latency; });
+  }
+
+  BackgroundPacer pacer_;
+  MonotonicTime now_;
+};
+
+TEST_F(BackgroundPacerTest, WorkThatDelaysNoRequestGetsTheLargestWindow) {
+  run_reads(1s, 1ms);
+  pacer_.set_working(true, now_);
+  EXPECT_EQ(run_reads(6s, 1ms), BackgroundPacer::kMaxWindow);
+}
+
+TEST_F(BackgroundPacerTest, WindowStaysNearTheSizeThatAddsTheAllowedDelay) {
+  run_reads(1s, 1ms);
+  pacer_.set_working(true, now_);
+  const auto compute_latency = [](double window) { return 1ms + static_cast<int>(window) * 1ms; };
+  EXPECT_NEAR(run_requests(20s, Kind::Read, compute_latency), 20, 6);
+}
+
+TEST_F(BackgroundPacerTest, RequestsThatWereSlowBeforeTheWorkDoNotLimitIt) {
+  run_reads(1s, 200ms);
+  pacer_.set_working(true, now_);
+  EXPECT_EQ(run_reads(6s, 250ms), BackgroundPacer::kMaxWindow);
+}
+
+TEST_F(BackgroundPacerTest, RareSlowRequestsDoNotLimitTheWork) {
+  run_reads(1s, 1ms);
+  pacer_.set_working(true, now_);
+  int index = 0;
+  EXPECT_EQ(run_requests(6s, Kind::Read, [&](double) { return ++index % 50 == 0 ? 90ms : 1ms; }),
+            BackgroundPacer::kMaxWindow);
+}
+
+TEST_F(BackgroundPacerTest, WorkResumesAfterADelayThatItDoesNotCause) {
+  run_reads(1s, 1ms);
+  pacer_.set_working(true, now_);
+  run_reads(500ms, 80ms);
+  EXPECT_LT(pacer_.get_window(now_), 1);
+  EXPECT_EQ(run_reads(12s, 80ms), BackgroundPacer::kMaxWindow);
+}
+
+TEST_F(BackgroundPacerTest, HeartbeatsLimitTheWorkOnlyWhileClientsAreServed) {
+  run_requests(1s, Kind::Heartbeat, [](double) { return 10ms; });
+  pacer_.set_working(true, now_);
+  const auto get_long_latency = [](double) { return 70ms; };
+  EXPECT_EQ(run_requests(1s, Kind::Heartbeat, get_long_latency), BackgroundPacer::kMaxWindow);
+  run_reads(5ms, 1ms);
+  EXPECT_LT(run_requests(500ms, Kind::Heartbeat, get_long_latency), 2);
+}
+
+}  // namespace
+}  // namespace reckon
