@@ -26,6 +26,7 @@ class ReplayTransport final : public Transport {
   void close_revoked_connections() override {}
   std::string get_peer_host(ConnectionId) const override { return {}; }
   bool is_stalled(ConnectionId) const override { return false; }
+  size_t get_partial_frame_size(ConnectionId /*connection*/) const override { return 0; }
   void close_stalled_connections(const Destination&) override {}
   void set_reverse_connection(const Destination&, ConnectionId) override {}
   std::optional<ConnectionId> find_reverse_connection(const Destination&) const override {
