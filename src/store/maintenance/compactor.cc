@@ -15,6 +15,8 @@ constexpr uint64_t kMinCopyWriteSize = 64 * File::kSectorSize;
 constexpr uint64_t kRepairMarginBytes = 512 * kKiB;
 // A verified segment is read twice, and each pass credits writers with a part of its garbage.
 constexpr uint64_t kVerifiedPassCount = 2;
+// The pause after the compaction of a cold segment, as a multiple of its duration.
+constexpr int kColdPauseFactor = 3;
 
 // The gain must exceed the padding that the copies add, or compaction would never end.
 bool exceeds_garbage_threshold(const Segment& segment) {
@@ -103,8 +105,46 @@ Task<bool> Compactor::reclaim_space() {
     co_await wait_for_removal();
     co_return true;
   }
-  if (is_compaction_due) co_await compact_segment(*survey.emptiest);
-  co_return is_compaction_due;
+  if (is_compaction_due) {
+    co_await compact_segment(*survey.emptiest);
+    co_return true;
+  }
+  if (cold_timer_.is_running()) co_return false;
+  if (survey.garbage_bytes > budget.cold_garbage_bytes) {
+    if (co_await reclaim_cold_segment()) co_return true;
+  }
+  if (!std::exchange(has_compacted_cold_segment_, false) || survey.unused_bytes == 0) {
+    co_return false;
+  }
+  co_await wait_for_removal();
+  co_return true;
+}
+
+Task<bool> Compactor::reclaim_cold_segment() {
+  auto segments = checkpointer_.list_reclaimable_segments();
+  std::erase_if(segments, [&](const auto& entry) {
+    return entry.second.live_bytes == 0 || entry.second.is_retained ||
+           is_awaiting_repair(entry.first) || !has_room_for_copies(entry.first);
+  });
+  const MonotonicTime start_time = scheduler_.get_time();
+  const std::optional<SegmentNumber> number = cold_segments_.select_segment(segments, start_time);
+  Duration pause = ColdSegments::kMinStableTime / 4;
+  if (number) {
+    RECKON_COUNT_EVENT("store_cold_segment_selected");
+    co_await compact_segment(*number);
+    has_compacted_cold_segment_ = true;
+    pause = kColdPauseFactor * (scheduler_.get_time() - start_time);
+  }
+  if (cold_segments_.has_candidates()) schedule_cold_check(pause);
+  co_return number.has_value();
+}
+
+// A cold segment can wait, and would compete with a scrub for the disk.
+void Compactor::schedule_cold_check(Duration delay) {
+  cold_timer_.start(delay, [this] {
+    if (scrubber_.is_running()) return schedule_cold_check(ColdSegments::kMinStableTime);
+    request_check();
+  });
 }
 
 Task<void> Compactor::wait_for_removal() {

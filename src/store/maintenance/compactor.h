@@ -3,6 +3,7 @@
 #include "store/log/relocation_log.h"
 #include "store/log/write_throttle.h"
 #include "store/maintenance/checkpoint.h"
+#include "store/maintenance/cold_segments.h"
 #include "store/maintenance/scrubber.h"
 #include "store/maintenance/space_budget.h"
 
@@ -39,6 +40,9 @@ class Compactor {
   Task<void> run_check();
   // Returns false if there was nothing to do.
   Task<bool> reclaim_space();
+  // Returns false if there was nothing to do.
+  Task<bool> reclaim_cold_segment();
+  void schedule_cold_check(Duration delay);
   // Waits for a checkpoint to remove the unused segments.
   Task<void> wait_for_removal();
   Task<void> merge_index();
@@ -84,6 +88,11 @@ class Compactor {
   Future<> check_due_;
   // Completes when the copies of the last step are durable.
   std::optional<Future<>> last_step_sync_;
+  ColdSegments cold_segments_;
+  // While it runs, no cold segment is sought.
+  Timer cold_timer_{scheduler_};
+  // Whether a cold segment was compacted that may still await its removal.
+  bool has_compacted_cold_segment_ = false;
   LifetimeGuard guard_;
   OnDemandTask task_;
   OnDemandTask removal_task_;

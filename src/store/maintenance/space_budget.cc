@@ -16,6 +16,7 @@ constexpr uint64_t kCompactionMarginCount = 4;
 // reach this size for each, which covers the commit record and the summary of its first write.
 constexpr uint64_t kGarbageDivisor = 6;
 constexpr uint64_t kGarbageBytesPerObject = 160;
+constexpr uint64_t kColdStoreGarbageDivisor = 32;
 // A full store merges its index once this fraction of it is unmerged.
 constexpr uint64_t kUnmergedDivisor = 16;
 
@@ -27,9 +28,10 @@ SpaceBudget compute_space_budget(const StoreState& state) {
   const ShardIndex::State& shards = state.shards.get_state();
   const uint64_t min_margin = kMinMarginSegmentCount * state.options.min_segment_bytes;
   const uint64_t margin = std::max(usage.live_bytes / kMarginDivisor, min_margin);
+  const uint64_t record_garbage =
+      (objects.object_count + shards.row_count) * kGarbageBytesPerObject;
   const uint64_t tolerated_garbage =
-      min_margin + std::max(usage.live_bytes / kGarbageDivisor,
-                            (objects.object_count + shards.row_count) * kGarbageBytesPerObject);
+      min_margin + std::max(usage.live_bytes / kGarbageDivisor, record_garbage);
 
   const uint64_t lowest_limit = usage.live_bytes + state.index->get_disk_bytes() +
                                 tolerated_garbage + kCompactionMarginCount * margin;
@@ -41,6 +43,8 @@ SpaceBudget compute_space_budget(const StoreState& state) {
   const uint64_t pending_bytes = state.replicas.count_pending_bytes();
 
   SpaceBudget budget{.admission_bytes = limit - 2 * margin};
+  budget.cold_garbage_bytes = std::max({usage.live_bytes / kColdStoreGarbageDivisor, record_garbage,
+                                        state.options.min_segment_bytes});
   budget.throttle_bytes = budget.admission_bytes + pending_bytes;
   // The reserve of a full store has room for the copies of one segment.
   if (usage.is_full) {

@@ -20,6 +20,8 @@ struct SpaceBudget {
   // With less garbage than this, compaction would copy too much for each byte that it frees.
   uint64_t min_garbage_bytes = 0;
   SpareLimits spare_limits;
+  // With more garbage than this, ColdSegments are compacted whatever the use.
+  uint64_t cold_garbage_bytes = 0;
   // Deletes and compaction add index rows, and only a merge frees those that they replace.
   bool is_index_merge_due = false;
 };

@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "disk/posix_file_system.h"
 #include "net/event_loop.h"
+#include "runtime/numbered_files.h"
 #include "store/log_extractor.h"
 #include "unit/store/simulated_store_test.h"
 #include "unit/temporary_directory.h"
