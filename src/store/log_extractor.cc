@@ -75,7 +75,11 @@ class LogExtractor::EntryReplayer {
   void apply_record(LocatedRecord& located) {
     LogRecord& record = located.record;
     const std::optional<PgId> pg = find_record_pg(record);
-    if (!pg || pg->pool != extractor_.pool_ || pg->is_shard_set()) return;
+    if (!pg || pg->pool != extractor_.pool_) return;
+    if (pg->is_shard_set()) {
+      extractor_.has_new_shards_ = true;
+      return extractor_.shards_.add_record(located, log_.reader);
+    }
     Entries& entries = entries_[*pg];
     if (std::optional<Write> write = make_write(located)) {
       if (std::holds_alternative<log_record::AppendEntry>(record)) {
@@ -136,11 +140,9 @@ class LogExtractor::EntryReplayer {
     const auto* const placeholder = std::get_if<log_record::InsertPlaceholder>(&located.record);
     if (object == nullptr && placeholder == nullptr) return std::nullopt;
     const ObjectInfo& info = object ? object->info : placeholder->info;
-    const size_t info_hash =
-        absl::HashOf(info.size_bytes, info.modified_time.time_since_epoch().count(), info.tag);
-    Write write{*find_record_pg(located.record),
-                object ? object->key : placeholder->key,
-                {info.sequence, info_hash, info.exists(), {{&log_, located.location.position}}}};
+    const PgId pg = *find_record_pg(located.record);
+    Write write{pg, object ? object->key : placeholder->key, make_version(pg, info)};
+    write.version.records.push_back({&log_, located.location.position});
     const LogEntry* const entry = find_record_entry(located.record);
     if (entry != nullptr && entry->outcome != MutationOutcome::Applied) write.key.clear();
     return write;
@@ -240,13 +242,37 @@ Result<std::set<LogPosition>> LogExtractor::add_log(FileSystem& file_system) {
   return gaps;
 }
 
+LogExtractor::Version LogExtractor::make_version(PgId pg, const ObjectInfo& info) {
+  Version version{.sequence = info.sequence,
+                  .info_hash = absl::HashOf(
+                      info.size_bytes, info.modified_time.time_since_epoch().count(), info.tag),
+                  .exists = info.exists(),
+                  .client_version = info.get_version()};
+  if (info.is_coded()) version.stripe = {pg, ShardId::from_locator(info)};
+  return version;
+}
+
 void LogExtractor::add_version(Write write) {
   if (write.key.empty()) return;
   Version& version = versions_[std::move(write.key)];
-  if (write.version.sequence == version.sequence && write.version.info_hash == version.info_hash) {
-    version.records.push_back(write.version.records.front());
-  } else if (write.version.sequence >= version.sequence) {
-    version = std::move(write.version);
+  Version& added = write.version;
+  if (added.client_version == version.client_version && added.info_hash == version.info_hash) {
+    version.sequence = std::max(version.sequence, added.sequence);
+    version.records.insert(version.records.end(), added.records.begin(), added.records.end());
+    if (!version.stripe) version.stripe = added.stripe;
+  } else if (added.sequence >= version.sequence) {
+    version = std::move(added);
+  }
+}
+
+// Only a committed version has shards. Too few of them to decode still show that another version of
+// the key is outdated.
+void LogExtractor::add_coded_versions() {
+  for (ShardExtractor::CodedVersion& coded : shards_.list_versions()) {
+    if (!coded.is_live && !versions_.contains(coded.header.key)) continue;
+    Version version = make_version(coded.pg, coded.header.info);
+    version.stripe = {coded.pg, coded.header.get_id()};
+    add_version({coded.pg, std::move(coded.header.key), std::move(version)});
   }
 }
 
@@ -291,6 +317,7 @@ void LogExtractor::resolve_undecided_writes() {
     }
   }
   for (const auto& [key, puts] : conflicts) resolve_conflict(key, puts);
+  if (std::exchange(has_new_shards_, false)) add_coded_versions();
 }
 
 // Prefers a known activation, because compaction has more likely removed the earlier one's record.
@@ -324,7 +351,10 @@ std::vector<std::string> LogExtractor::list_keys() {
   for (const auto& [key, version] : versions_) {
     if (version.exists) keys.push_back(key);
   }
-  std::ranges::sort(keys, {}, [&](const std::string& key) { return versions_.at(key).records[0]; });
+  std::ranges::sort(keys, {}, [&](const std::string& key) {
+    const std::vector<Record>& records = versions_.at(key).records;
+    return records.empty() ? Record() : records.front();
+  });
   return keys;
 }
 
@@ -335,12 +365,12 @@ Result<StoredObject> LogExtractor::read_object(const std::string& key) {
       auto record = candidate.log->reader.read_record(candidate.position);
       RECKON_RETURN_IF_ERROR(record);
       StoredObject* const object = *record ? find_record_object((*record)->record) : nullptr;
-      if (object != nullptr && object->info.is_coded()) {
-        return make_error(ErrorCode::Corrupt,
-                          "stored key {:?} is erasure-coded, and the log has only its locator",
-                          key);
+      if (object != nullptr && object->info.exists() && !object->info.is_coded()) {
+        return std::move(*object);
       }
-      if (object != nullptr && object->info.exists()) return std::move(*object);
+    }
+    if (const auto& stripe = version->second.stripe) {
+      return shards_.decode_record(stripe->first, stripe->second);
     }
   }
   return make_error(ErrorCode::Corrupt, "no log has an intact record of stored key {:?}", key);

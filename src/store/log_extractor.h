@@ -6,7 +6,7 @@
 #include <optional>
 #include <set>
 
-#include "store/log/batch_reader.h"
+#include "store/shard_extractor.h"
 
 namespace reckon {
 
@@ -26,7 +26,8 @@ class LogExtractor {
   // Returns the stored keys whose highest version is not a tombstone, in the order of their
   // records.
   std::vector<std::string> list_keys();
-  // Returns the highest version of `key`. Fails with Corrupt if no log has an intact copy of it.
+  // Returns the highest version of `key`. Fails with Corrupt unless the logs have an intact copy of
+  // it, or k shards.
   Result<StoredObject> read_object(const std::string& key);
   // Returns whether tails of different activations wrote `key`, and no log shows which is later.
   bool is_ambiguous(const std::string& key);
@@ -42,7 +43,7 @@ class LogExtractor {
   };
 
   struct Record {
-    Log* log;
+    Log* log = nullptr;
     LogPosition position;
 
     friend auto operator<=>(const Record&, const Record&) = default;
@@ -53,8 +54,13 @@ class LogExtractor {
     // Distinguishes a discarded entry from the committed one with its sequence number.
     size_t info_hash = 0;
     bool exists = false;
-    // A crash may have torn a copy, so its original remains as a fallback.
+    // A crash may have torn a copy, so its original remains as a fallback. So does the replica that
+    // a locator has replaced.
     std::vector<Record> records;
+    // ObjectInfo::get_version().
+    ObjectVersion client_version{};
+    // Set if a locator or a shard shows that the version is coded.
+    std::optional<std::pair<PgId, ShardId>> stripe;
   };
 
   struct Write {
@@ -88,13 +94,17 @@ class LogExtractor {
 
   class EntryReplayer;
 
+  static Version make_version(PgId pg, const ObjectInfo& info);
   void add_version(Write write);
+  void add_coded_versions();
   bool is_discarded(const Write& write, std::optional<ActivationId> activation);
   void resolve_undecided_writes();
   void resolve_conflict(const std::string& key, const std::vector<ConflictingPut>& puts);
 
   PoolId pool_;
   std::deque<Log> logs_;
+  ShardExtractor shards_;
+  bool has_new_shards_ = false;
   std::map<std::string, Version> versions_;
   std::map<PgId, PgHistory> histories_;
   std::vector<Tail> undecided_tails_;

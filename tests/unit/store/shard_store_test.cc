@@ -142,6 +142,14 @@ TEST_F(ShardStoreTest, LocatorsAreReadWholeAndHaveTheDigestOfTheirShards) {
   EXPECT_EQ(get_store().get_contents(kTestPg).locator_digest, VersionDigest());
 }
 
+TEST_F(ShardStoreTest, DigestCountsNoShardOfADropThatStartedEarlier) {
+  write_shard(1);
+  TaskScope tasks;
+  tasks.spawn(get_shards().erase_shard(kTestSet, {2, 7}));
+  tasks.spawn(get_shards().drop_set(kTestSet));
+  EXPECT_EQ(run_task(get_shards().fetch_contents(kTestSet)), ShardSetContents());
+}
+
 TEST_F(ShardStoreTest, ExtractionTakesNeitherAShardNorALocatorForTheObject) {
   write_shard(1);
   const StoredObject locator = commit_object(make_locator_record(write_shard(2).header));
