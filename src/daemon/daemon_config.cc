@@ -70,6 +70,7 @@ void read_node_options(ConfigReader& reader, NodeOptions& options) {
   read_positive(reader, "node.max_read_count", options.read_limits.max_request_count);
   read_positive(reader, "node.max_mutation_count", options.mutation_limits.max_request_count);
   read_positive_size(reader, "node.max_mutation_size", options.mutation_limits.max_bytes);
+  reader.read_size("node.decoded_cache_size", options.pg.shards.decoded_cache_bytes);
   read_positive(reader, "node.recovery_concurrency", options.pg.recovery_concurrency);
   read_positive(reader, "node.purge_interval", options.pg.purge_interval);
 }
