@@ -78,7 +78,8 @@ class Reckon(System):
         return json.loads(run_command(*command, expected_exit_code=None).stdout)
 
     def get_node_pids(self) -> list[int]:
-        return [int(path.read_text()) for path in sorted(self.directory.glob("node-*/pid"))]
+        pids = (int(path.read_text()) for path in sorted(self.directory.glob("node-*/pid")))
+        return [pid for pid in pids if Path(f"/proc/{pid}").exists()]
 
     def get_load_command(self, thread_count: int) -> list[object]:
         return [self.program, "bench", "--config", self.config_path, "--threads", thread_count]
