@@ -13,7 +13,7 @@ from harness.local_cluster import LocalCluster, reserve_ports
 from harness.processes import ExitCode, wait_until
 from write_format_fixture import MIB, make_content
 
-VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0-77e3505f"]
 ARCHIVE_NAMES = [f"{version}.tar.xz" for version in VERSIONS]
 DEGRADED_ARCHIVE_NAMES = [f"{version}-degraded.tar.xz" for version in VERSIONS]
 
@@ -36,6 +36,8 @@ class RestoredCluster(UnstartedCluster):
 def check_monitor_state(cluster, expected):
     for pool in expected["map"]["pools"]:
         pool.update({"protected": False, "quota_bytes": None, "state": "active"} | pool)
+        for name in ("erasure_code", "encode_after_s", "min_coded_size_bytes"):
+            pool.setdefault(name, None)
     for node in expected["map"]["nodes"]:
         node.update({"zone": None, "slow": False} | node)
     expected["map"]["settings"].setdefault("min_client_level", 0)
@@ -111,7 +113,9 @@ def test_directories_of_a_release_are_read_and_extended(start_cluster, archive_n
     assert not cluster.read_metric(cluster.nodes[0], "corrupt")
     check_monitor_state(cluster, expected)
     # The level of release 0.4 is reached without a command, and is not exceeded without one.
-    assert cluster.query_json("map", "show")["settings"]["feature_level"] == 4
+    assert cluster.query_json("map", "show")["settings"]["feature_level"] == (
+        5 if archive_name.startswith("0.5.") else 4
+    )
     check_objects(cluster, expected)
 
     check_new_writes(cluster, expected)
