@@ -75,7 +75,17 @@ void DatagramClient::start_call(std::shared_ptr<const Ticket> ticket, const Targ
   });
   calls_.emplace(request_id,
                  Call{ticket, target.node_id, scheduler_.get_time(), timer, std::move(on_reply)});
+  resolve_and_send(std::move(ticket), target, request_id, std::move(request));
+}
 
+void DatagramClient::send_notice(const Target& target, Frame notice) {
+  RandomId request_id;
+  host_.fill_random(request_id);
+  resolve_and_send(ticket_, target, request_id, std::move(notice));
+}
+
+void DatagramClient::resolve_and_send(std::shared_ptr<const Ticket> ticket, const Target& target,
+                                      const RandomId& request_id, Frame request) {
   const RequestFields fields{
       .ticket_key_id = ticket->key_id,
       .ticket_id = ticket->id,
@@ -83,11 +93,11 @@ void DatagramClient::start_call(std::shared_ptr<const Ticket> ticket, const Targ
       .boot_id = target.boot_id.value,
       .expiry_time = (target.cluster_time + kRequestValidity).time_since_epoch().count()};
   host_.resolve_address(
-      target.address, guard_.bind([this, request_id, fields, request = std::move(request)](
-                                      const std::optional<UdpEndpoint>& node) {
-        const auto call = calls_.find(request_id);
-        if (call == calls_.end()) return;
-        if (node && send_request(*node, *call->second.ticket, request_id, fields, request)) return;
+      target.address,
+      guard_.bind([this, ticket = std::move(ticket), request_id, fields,
+                   request = std::move(request)](const std::optional<UdpEndpoint>& node) {
+        if (request.kind == FrameKind::Request && !calls_.contains(request_id)) return;
+        if (node && send_request(*node, *ticket, request_id, fields, request)) return;
         scheduler_.defer(guard_.bind([this, request_id] { refuse_call(request_id); }));
       }));
 }
@@ -131,8 +141,8 @@ void DatagramClient::handle_datagram(std::string_view datagram) {
   if (!message) return;
 
   const std::optional<Frame> reply = parse_message(*message);
-  if (!reply || reply->kind == FrameKind::Request) return refuse_call(request_id);
-  if (reply->kind == FrameKind::Reply) return finish_call(request_id, reply->body);
+  if (reply && reply->kind == FrameKind::Reply) return finish_call(request_id, reply->body);
+  if (!reply || reply->kind != FrameKind::ErrorReply) return refuse_call(request_id);
   const Result<Error> error = decode<Error>(reply->body);
   finish_call(request_id, tl::unexpected(error ? *error : error.error()));
 }

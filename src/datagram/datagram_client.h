@@ -51,12 +51,23 @@ class DatagramClient {
   // it or may still do so, once. Requires that has_ticket() has been true.
   template <typename Request, typename Function>
   void call(const Target& target, const Request& request, Duration timeout, Function on_reply) {
-    start_call(ticket_, target, build_frame(FrameKind::Request, Request::kType, 0, request),
-               timeout, [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
-                 using Reply = typename Request::Reply;
-                 on_reply(body ? decode<Reply>(*body) : Result<Reply>(forward_error(body)));
-               });
+    call_with_frame(target, build_frame(FrameKind::Request, Request::kType, 0, request), timeout,
+                    [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
+                      using Reply = typename Request::Reply;
+                      on_reply(body ? decode<Reply>(*body) : Result<Reply>(forward_error(body)));
+                    });
   }
+
+  void call_with_frame(const Target& target, Frame request, Duration timeout,
+                       Callback<const Result<Bytes>&> on_reply) {
+    start_call(ticket_, target, std::move(request), timeout, std::move(on_reply));
+  }
+
+  // Has the same requirement. A refusal or a loss goes unnoticed.
+  void send_notice(const Target& target, Frame notice);
+
+  // For a process in which a DatagramServer has replaced this object as the host's receiver.
+  void handle_datagram(std::string_view datagram);
 
  private:
   struct Ticket {
@@ -77,10 +88,11 @@ class DatagramClient {
 
   void start_call(std::shared_ptr<const Ticket> ticket, const Target& target, Frame request,
                   Duration timeout, Callback<const Result<Bytes>&> on_reply);
+  void resolve_and_send(std::shared_ptr<const Ticket> ticket, const Target& target,
+                        const RandomId& request_id, Frame request);
   // Returns false if `request` is too large.
   bool send_request(const UdpEndpoint& node, const Ticket& ticket, const RandomId& request_id,
                     RequestFields fields, const Frame& request);
-  void handle_datagram(std::string_view datagram);
   // Both have no effect if the call has finished.
   void finish_call(const RandomId& request_id, const Result<Bytes>& body);
   void refuse_call(const RandomId& request_id);

@@ -40,7 +40,8 @@ std::optional<IpAddress> DatagramServer::find_peer_ip(ConnectionId connection) c
 
 void DatagramServer::handle_datagram(const UdpEndpoint& source, std::string_view datagram) {
   const std::optional<Fragment> fragment = parse_fragment(datagram);
-  if (!fragment || fragment->common.kind != DatagramKind::Request) return;
+  if (!fragment) return;
+  if (fragment->common.kind != DatagramKind::Request) return options_.handle_reply(datagram);
   if (handle_fragment(source, *fragment) || fragment->common.fragment_index > 0) return;
   send_refusal(source, fragment->common.request_id);
 }
@@ -69,11 +70,14 @@ bool DatagramServer::handle_fragment(const UdpEndpoint& source, const Fragment& 
     return true;
   }
   const std::optional<Frame> request = parse_message(*message);
-  if (verdict == ReplayFilter::Verdict::Accepted && request &&
-      request->kind == FrameKind::Request &&
-      absl::c_linear_search(options_.message_types, request->type)) {
+  const bool is_accepted = verdict == ReplayFilter::Verdict::Accepted && request &&
+                           absl::c_linear_search(options_.message_types, request->type);
+  if (is_accepted && request->kind == FrameKind::Request) {
     dispatch_request({source, request_id, secret, std::move(key), fields.datagram_size_limit, time},
                      *request);
+  } else if (is_accepted && request->kind == FrameKind::Notice && key->role == Role::Node) {
+    // No exchange has this id, so send() drops any reply.
+    messenger_.dispatch_frame(*this, ConnectionId{++last_exchange_id_.value}, key, *request);
   } else {
     send_refusal(source, request_id);
   }
@@ -82,7 +86,7 @@ bool DatagramServer::handle_fragment(const UdpEndpoint& source, const Fragment& 
 
 void DatagramServer::dispatch_request(Exchange exchange, const Frame& request) {
   RECKON_COUNT_EVENT("datagram_request_accepted");
-  ++statistics_.request_count;
+  if (exchange.key->role != Role::Node) ++statistics_.request_count;
   while (!exchanges_.empty() &&
          exchange.start_time - exchanges_.begin()->second.start_time > kMaxExchangeAge) {
     exchanges_.erase(exchanges_.begin());

@@ -15,12 +15,15 @@ class DatagramServer final : private FrameSender {
  public:
   struct Options {
     NodeId node_id;
-    // The requests that may arrive as datagrams.
+    // The requests and notices that may arrive as datagrams.
     std::vector<MessageType> message_types;
     KeyLookup key_lookup;
+    // Gets the replies and refusals that reach the node's port.
+    std::function<void(std::string_view)> handle_reply = [](std::string_view /*datagram*/) {};
   };
 
   struct Statistics {
+    // Without those of other nodes.
     uint64_t request_count = 0;
     uint64_t refusal_count = 0;
     uint64_t duplicate_count = 0;

@@ -31,7 +31,7 @@ Result<TicketRequest::Reply> issue_ticket(DatagramHost& host,
 void serve_ticket_requests(Messenger& messenger) {
   DatagramHost& host = messenger.get_transport().get_datagram_host();
   messenger.register_handler<TicketRequest>(
-      {Role::Client, Role::Admin, Role::Gateway},
+      {Role::Client, Role::Admin, Role::Gateway, Role::Node},
       [&host](TicketRequest /*request*/, const Responder<TicketRequest::Reply>& responder) {
         responder.send_result(issue_ticket(host, responder));
       });

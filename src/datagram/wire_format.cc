@@ -201,7 +201,7 @@ std::optional<OpenedFragment> open_fragment(const TicketSecret& secret, const Fr
 std::optional<Frame> parse_message(const Bytes& message) {
   MessagePrefix prefix;
   std::string_view input = message.view();
-  if (!consume_value(input, prefix) || prefix.kind > FrameKind::ErrorReply) return std::nullopt;
+  if (!consume_value(input, prefix) || prefix.kind > FrameKind::Notice) return std::nullopt;
   return Frame{prefix.kind, MessageType{prefix.type}, 0, message.slice(sizeof prefix)};
 }
 

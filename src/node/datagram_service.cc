@@ -1,15 +1,20 @@
 #include "node/datagram_service.h"
 
+#include "protocol/peer_messages.h"
+
 namespace reckon {
 
 DatagramService::DatagramService(const NodeOptions& options, Messenger& messenger,
                                  MapFollower& maps, const ClusterClock& clock,
                                  const AccessKeyTable& keys)
-    : server_(messenger, clock,
-              {.node_id = options.node_id,
-               .message_types = {PingRequest::kType, GetMapRequest::kType, ReadRequest::kType,
-                                 MutateRequest::kType},
-               .key_lookup = std::bind_front(&AccessKeyTable::find_key, &keys)}) {
+    : sender_(messenger, maps, clock),
+      server_(
+          messenger, clock,
+          {.node_id = options.node_id,
+           .message_types = {PingRequest::kType, GetMapRequest::kType, ReadRequest::kType,
+                             MutateRequest::kType, AppendRequest::kType, CommitNotice::kType},
+           .key_lookup = std::bind_front(&AccessKeyTable::find_key, &keys),
+           .handle_reply = std::bind_front(&PeerDatagramSender::handle_reply_datagram, &sender_)}) {
   maps.add_listener([this, &options, &maps](const MapPointer& /*map*/) {
     if (!std::exchange(has_started_, true))
       server_.listen(options.listen_address, maps.get_boot_id());

@@ -3,10 +3,11 @@
 #include "datagram/datagram_server.h"
 #include "node/access_key_table.h"
 #include "node/map_follower.h"
+#include "node/peer_datagram_sender.h"
 
 namespace reckon {
 
-// Receives clients' datagrams on the node's port, from the first map with the node's boot id on.
+// Receives and sends datagrams on the node's port, from the first map with the node's boot id on.
 class DatagramService {
  public:
   DatagramService(const NodeOptions& options, Messenger& messenger, MapFollower& maps,
@@ -20,6 +21,7 @@ class DatagramService {
   }
 
  private:
+  PeerDatagramSender sender_;
   datagram::DatagramServer server_;
   bool has_started_ = false;
 };

@@ -99,8 +99,37 @@ ConnectionId Messenger::start_call(const Destination& destination, Frame request
            node_id || is_checked_repeatedly(options)
                ? std::min(options.timeout, get_check_interval(options))
                : options.timeout);
-  transport_.send(connection, std::move(request));
+  if (!can_send_datagram(destination, next_hop, options) ||
+      !try_send_datagram(*destination.server_id.get_node_id(), request)) {
+    transport_.send(connection, std::move(request));
+  }
   return connection;
+}
+
+void Messenger::send_notice_frame(const Destination& destination, Frame notice,
+                                  const CallOptions& options) {
+  const Destination& next_hop = route_frame(destination, notice, options);
+  if (!can_send_datagram(destination, next_hop, options) ||
+      !datagram_sender_->try_send_notice(*destination.server_id.get_node_id(), notice)) {
+    transport_.send(transport_.connect(next_hop, options.channel), std::move(notice));
+  }
+}
+
+bool Messenger::can_send_datagram(const Destination& destination, const Destination& next_hop,
+                                  const CallOptions& options) const {
+  return options.allows_datagram && datagram_sender_ != nullptr &&
+         next_hop.server_id == destination.server_id && destination.server_id.get_node_id() &&
+         transport_.is_connected(destination, options.channel);
+}
+
+bool Messenger::try_send_datagram(NodeId node_id, const Frame& request) {
+  return datagram_sender_->try_send_request(
+      node_id, request, [this, request](const Result<Bytes>& body) mutable {
+        const auto call = pending_calls_.find(request.call_id);
+        if (call == pending_calls_.end()) return;
+        if (!needs_connection(body)) return finish_call(request.call_id, body);
+        transport_.send(call->second.connection, std::move(request));
+      });
 }
 
 void Messenger::add_call(uint64_t call_id, PendingCall call, Duration timer_delay) {

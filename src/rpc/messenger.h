@@ -14,6 +14,7 @@
 
 #include "protocol/link_messages.h"
 #include "rpc/call_router.h"
+#include "rpc/datagram_sender.h"
 #include "rpc/frame_builder.h"
 #include "runtime/task.h"
 #include "runtime/transport.h"
@@ -33,6 +34,9 @@ struct CallOptions {
   // `timeout` restarts while Transport::is_transferring(). Set it for a large request or reply,
   // whose repetition would queue behind the first copy on a slow link.
   bool waits_for_transfer = false;
+  // The message may be a datagram while its connection is open. A request may then arrive twice
+  // or out of order, and a notice may be lost. The call still fails if the connection does.
+  bool allows_datagram = false;
 };
 
 // Answers one request, now or later. If it is dropped unused, the caller times out. It must not be
@@ -125,10 +129,14 @@ class Messenger final : private TransportHandler {
   template <typename Notice>
   void send_notice(const Destination& destination, const Notice& notice,
                    Channel channel = Channel::Data) {
-    Frame frame = build_frame(FrameKind::Notice, Notice::kType, 0, notice);
-    const ConnectionId connection =
-        transport_.connect(route_frame(destination, frame, {.channel = channel}), channel);
-    transport_.send(connection, std::move(frame));
+    send_notice(destination, notice, CallOptions{.channel = channel});
+  }
+
+  template <typename Notice>
+  void send_notice(const Destination& destination, const Notice& notice,
+                   const CallOptions& options) {
+    send_notice_frame(destination, build_frame(FrameKind::Notice, Notice::kType, 0, notice),
+                      options);
   }
 
   // Registers `handler(Message, Responder<Message::Reply>)` for a request, or `handler(Message)`
@@ -172,13 +180,15 @@ class Messenger final : private TransportHandler {
                                  const std::shared_ptr<const AccessKey>& sender_key,
                                  const Responder<ForwardedRequest::Reply>& responder);
 
-  // Passes `frame` to its handler, which answers through `sender`. It must be a request unless
-  // `sender` is the transport.
+  // Passes `frame` to its handler, which answers through `sender`. An invalid notice closes
+  // `connection`, if the transport has it.
   void dispatch_frame(FrameSender& sender, ConnectionId connection,
                       const std::shared_ptr<const AccessKey>& peer_key, const Frame& frame);
 
   // `router` may be null.
   void set_router(CallRouter* router) { router_ = router; }
+  // `sender` may be null. It must be destroyed before this object.
+  void set_datagram_sender(DatagramSender* sender) { datagram_sender_ = sender; }
   // With a router, each call to a storage node, including those in flight, waits this much longer
   // before it is reported to the router or times out.
   void set_timeout_extension(Duration extension) { timeout_extension_ = extension; }
@@ -196,6 +206,7 @@ class Messenger final : private TransportHandler {
     return entry == pending_call_counts_.end() ? 0 : entry->second;
   }
 
+  Scheduler& get_scheduler() { return scheduler_; }
   Transport& get_transport() { return transport_; }
 
  private:
@@ -236,6 +247,11 @@ class Messenger final : private TransportHandler {
                     const Error& error);
   ConnectionId start_call(const Destination& destination, Frame request, CallOptions options,
                           Callback<const Result<Bytes>&> on_reply);
+  void send_notice_frame(const Destination& destination, Frame notice, const CallOptions& options);
+  bool can_send_datagram(const Destination& destination, const Destination& next_hop,
+                         const CallOptions& options) const;
+  // `request` belongs to a pending call. If it gets no reply, it is repeated on the connection.
+  bool try_send_datagram(NodeId node_id, const Frame& request);
   void add_call(uint64_t call_id, PendingCall call, Duration timer_delay);
   PendingCall remove_call(uint64_t call_id);
   void finish_call(uint64_t call_id, const Result<Bytes>& body);
@@ -244,6 +260,7 @@ class Messenger final : private TransportHandler {
   Scheduler& scheduler_;
   Transport& transport_;
   CallRouter* router_ = nullptr;
+  DatagramSender* datagram_sender_ = nullptr;
   Duration timeout_extension_{};
   uint64_t last_call_id_ = 0;
   std::optional<Error> unhandled_error_;

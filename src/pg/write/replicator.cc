@@ -10,6 +10,8 @@ namespace {
 constexpr int kLateReplyTimeoutFactor = 8;
 // Probes renew a report several times in this period, but only while their activation lasts.
 constexpr Duration kFullReportLifetime = 2s;
+// A pg counts as idle if its commits are this many times PgOptions::commit_notice_delay apart.
+constexpr int kIdleCommitFactor = 8;
 
 Channel choose_append_channel(const std::vector<LogEntry>& entries) {
   size_t max_size = 0;
@@ -99,7 +101,8 @@ void Replicator::send_append(Follower& follower, bool needs_bulk_channel) {
   follower.sent_end += entry_count;
   follower.sent_watermark = state.committed;
   // Channels are not ordered with each other, so the channel changes only when it is idle.
-  if (follower.in_flight_count++ == 0) follower.channel = choose_append_channel(request.entries);
+  const bool is_idle = follower.in_flight_count++ == 0;
+  if (is_idle) follower.channel = choose_append_channel(request.entries);
   if (needs_bulk_channel) follower.channel = Channel::Bulk;
   if (follower.channel == Channel::Bulk && entry_count > 0) follower.bulk_end = follower.sent_end;
 
@@ -115,7 +118,10 @@ void Replicator::send_append(Follower& follower, bool needs_bulk_channel) {
   node_.messenger.call(node_.get_destination(follower.node_id), request,
                        {.timeout = node_.options.peer_timeout,
                         .channel = follower.channel,
-                        .late_reply_timeout = kLateReplyTimeoutFactor * node_.options.peer_timeout},
+                        .late_reply_timeout = kLateReplyTimeoutFactor * node_.options.peer_timeout,
+                        // The first append tells the follower the connection for reverse calls.
+                        .allows_datagram = is_idle && follower.has_replied && entry_count > 0 &&
+                                           follower.channel == Channel::Data},
                        [record_result = std::move(record_result), on_reply = std::move(on_reply),
                         has_timed_out = false](const Result<AppendReply>& reply) mutable {
                          if (!has_timed_out) record_result(reply);
@@ -205,18 +211,25 @@ void Replicator::advance_watermark() {
   watermark = state.committed + entry_count;
 
   context_.replica.apply_watermark(state.activation, watermark);
-  if (!commit_notice_timer_.is_running()) {
-    commit_notice_timer_.start(node_.options.commit_notice_delay,
-                               [this] { send_commit_notices(); });
-  }
+  schedule_commit_notices();
   on_commit_(watermark);
+}
+
+// The delay costs a wake-up, and saves the notices only if another append follows within it.
+void Replicator::schedule_commit_notices() {
+  const MonotonicTime time = node_.scheduler.get_time();
+  const Duration delay = node_.options.commit_notice_delay;
+  const bool is_idle = std::exchange(last_commit_time_, time) < time - kIdleCommitFactor * delay;
+  if (commit_notice_timer_.is_running()) return;
+  commit_notice_timer_.start(is_idle ? 0s : delay, [this] { send_commit_notices(); });
 }
 
 void Replicator::send_commit_notices() {
   const CommitNotice notice{context_.get_pg(), context_.activation.id, context_.get_committed()};
   for (Follower& follower : followers_) {
     if (std::exchange(follower.sent_watermark, notice.committed) < notice.committed) {
-      node_.messenger.send_notice(node_.get_destination(follower.node_id), notice);
+      node_.messenger.send_notice(node_.get_destination(follower.node_id), notice,
+                                  CallOptions{.allows_datagram = true});
     }
   }
 }
