@@ -54,7 +54,17 @@ def make_video_load(ops_per_s: int) -> Load:
                 duration_s=10, thread_count=16, extra_arguments=("--clients", 20_000))
 
 
+def make_independent_load(workload: str, ops_per_s: int, size_bytes: int | None = 4096) -> Load:
+    """With `--nodes 24`, requests are datagrams, and most log writes have one put."""
+    return Load(workload, size_bytes=size_bytes, object_count=30_000, ops_per_s=ops_per_s,
+                warm_up_s=3, duration_s=4, thread_count=8,
+                extra_arguments=("--clients", 2000, "--cold-start"))
+
+
 RECKON_LOADS = {
+    "independent-get": make_independent_load("get", 16_000),
+    "independent-put": make_independent_load("put", 3000),
+    "independent-video": make_independent_load("video", 24_000, size_bytes=None),
     # Three times the object caches of six nodes. The warm-up reads the objects into the page cache.
     "get-page-cached": Load("get", object_count=600_000, warm_up_s=14),
     # Twice the caches of six nodes for large objects.

@@ -51,9 +51,18 @@ def read_cpu_us(pid: int) -> float:
     return 1e6 * (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
-def read_stolen_cpu_us() -> float:
-    """The time for which the hypervisor has delayed this machine's CPUs."""
-    return 1e6 * int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+def read_machine_counters() -> Row:
+    """These include the kernel's threads and interrupts, and all other programs."""
+    words = Path("/proc/stat").read_text().split()
+    user, nice, system, _, _, irq, softirq, steal = (
+        1e6 * int(word) / os.sysconf("SC_CLK_TCK") for word in words[1:9])
+    interfaces = Path("/proc/net/dev").read_text().split()
+    return {
+        "machine_cpu_us": user + nice + system + irq + softirq,
+        "stolen_cpu_us": steal,
+        "context_switches": int(words[words.index("ctxt") + 1]),
+        "packets": int(interfaces[interfaces.index("lo:") + 2]),
+    }
 
 
 def read_disk_counters(directory: Path) -> Row:
@@ -97,7 +106,7 @@ def run_timed_phase(system: System, load: Load, command: list[object]) -> tuple[
             return {
                 "node_cpu_us": sum(map(read_cpu_us, node_pids)),
                 "client_cpu_us": read_cpu_us(generator.pid),
-                "stolen_cpu_us": read_stolen_cpu_us(),
+                **read_machine_counters(),
                 **read_disk_counters(system.directory),
             }
 
