@@ -1,4 +1,4 @@
-"""The includes in src follow the layers that "Source layout" in docs/architecture.md declares."""
+"""The includes in src follow the layers that docs/source-layout.md declares."""
 
 import re
 from itertools import takewhile
@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-LAYOUT = 'the section "Source layout" of docs/architecture.md'
+LAYOUT = "docs/source-layout.md"
 
 
 def read_table(document, first_heading):
@@ -19,11 +19,10 @@ def read_table(document, first_heading):
 
 def read_layers(document):
     """Returns the rank of each directory under src among its siblings. The lowest is the last."""
-    section = document.partition("## Source layout")[2]
     ranks = {}
-    for rank, (names, _) in enumerate(read_table(section, "Directory")):
+    for rank, (names, _) in enumerate(read_table(document, "Directory")):
         ranks |= {name.removeprefix("src/"): rank for name in names if name.startswith("src/")}
-    for (parent,), names in read_table(section, "Parent"):
+    for (parent,), names in read_table(document, "Parent"):
         ranks |= {f"{parent.removeprefix('src/')}/{name}": rank for rank, name in enumerate(names)}
     return ranks
 
@@ -58,7 +57,7 @@ def list_violations(ranks, sources):
 def test_includes_point_down_the_declared_layers():
     sources = {path.relative_to(ROOT / "src"): path.read_text()
                for pattern in ("*.h", "*.cc") for path in (ROOT / "src").rglob(pattern)}
-    ranks = read_layers((ROOT / "docs/architecture.md").read_text())
+    ranks = read_layers((ROOT / LAYOUT).read_text())
     if violations := list(list_violations(ranks, sources)):
         pytest.fail("\n".join(violations), pytrace=False)
 
