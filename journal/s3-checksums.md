@@ -40,11 +40,29 @@ keeps the tables, because Debian's ISA-L lacks it.
 
 ## Multi-buffer MD5
 
-MD5 is 47% of the gateway's CPU samples for puts of 667 kB. Debian has no library that hashes several plain MD5 streams at once: intel-ipsec-mb has only
-HMAC-MD5, and ISA-L's crypto part is not packaged. A prototype with compiler vector extensions took 190 to 315 us per MiB in 16 AVX-512 lanes, against
-1,360 to 1,450 for OpenSSL, on a busy machine.
+MD5 was 40 to 47% of the gateway's CPU samples for puts of 667 kB. We looked for a library first:
 
-Each lane is then two to three times slower than a scalar hash, so the lanes pay only from about five uploads that hash at the same moment. With that threshold,
-three alternating runs at 300 to 900 puts a second gave 2,160, 1,758 and 1,758 us of gateway CPU for a put, against 2,408, 2,032 and 2,032. Those runs shared
-their machine with compilers, and the two programs differed in other commits too. That does not justify an MD5 of our own, so it is not used until a quiet
-machine shows its gain at saturation.
+| Library | Why not |
+|---|---|
+| ISA-L's crypto part | Neither Debian 12 nor conda-forge has it. |
+| intel-ipsec-mb 1.3 | Its interface has only HMAC-MD5, and one plain block at a time. The multi-buffer kernels are internal assembly routines. |
+| OpenSSL 3.0 | One input at a time. |
+
+So `s3/md5.cc` is our own: one template of the 64 steps, for an integer and for a vector of 16, which the compiler lowers to each instruction set.
+The tests compare every variant with OpenSSL. The best of 20 runs on Zen 5, in us for each MiB:
+
+| OpenSSL | One input | 16 lanes, SSE2 | AVX2 | AVX-512 |
+|---|---|---|---|---|
+| 1,461 | 1,403 | 474 | 298 | 207 |
+
+A pass over 16 lanes takes two to three times as long as one input, however many lanes are used. The first version batched only the uploads that
+happened to hash at the same moment. At 300 to 900 puts a second that is about one, and three alternating runs on a busy machine gave 2,160, 1,758 and 1,758 us
+of gateway CPU for a put, against 2,408, 2,032 and 2,032. It was not used.
+
+`Md5Pool` therefore lets an upload wait for others, by three rules:
+
+- At most a quarter of the uploads in progress wait, so below 16 uploads none does.
+- The wait is at most 10 ms, and only for an upload's first piece. A long upload keeps its rate.
+- Fewer than four inputs get a thread each, at the speed of one input. From four on, each runs at a third to a half of that.
+
+[s3-cpu-cost.md](s3-cpu-cost.md) has the result. SHA-256 stays with OpenSSL, which uses the CPU's SHA instructions.

@@ -22,8 +22,23 @@ closed after 64 KiB had fetched 8 to 11 MiB. A slow reader of a shared object ke
 |---|---|
 | Pieces of 64 KiB for every download | 16 requests for each MiB of a fast one |
 | Always release a stalled shared object | The cache may hold the same bytes. It is released only while memory is scarce. |
-| Release an object of up to 1 MiB too | Built first. An overwrite then truncated its download at once, which an independent review found to break P4. So one address still gets `SlowDown` beyond about 1,700 slow downloads of distinct 667 kB objects (computed from its share). |
+| Release an object of up to 1 MiB too | Built first. An overwrite then truncated its download at once, which an independent review found to break P4. |
 | Share `Range: bytes=0-`, as before | A player's probe of a 30 MiB file loaded all of it. |
+
+## Small objects
+
+An object of up to 1 MiB has no chunks that a lease could keep, so its download held all of it. 10,000 of the customer's mean size are 6.7 GB.
+
+| Option | Result |
+|---|---|
+| Leases on the records of small objects | Compaction, recovery and the index would have to keep superseded versions. Not built. |
+| Let the kernel's send buffers take the object | Moves the same memory out of the limit's sight. |
+| One temporary file for each download, as nginx | Doubles the descriptors. |
+| One unnamed file with a slot for each download (chosen) | The page cache keeps what fits, and the kernel can reclaim it. |
+
+The file is written only while memory is scarce. The stall then counts from 100 ms, because with 1 s any 1,700 arrivals within a second would
+fill one address's share. A download that finds no memory drops its data, waits for a reservation, and reads again.
+An object with so many readers that their blocks of 64 KiB would exceed it stays in memory.
 
 ## Result
 

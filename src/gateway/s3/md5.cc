@@ -1,5 +1,6 @@
 #include "gateway/s3/md5.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <utility>
@@ -10,6 +11,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr size_t kMd5WordCount = kMd5BlockSize / sizeof(uint32_t);
+// The hardware's prefetcher stops at the end of each page.
+constexpr size_t kMd5PrefetchDistance = 512;
 // The integer parts of 2^32 * abs(sin(step + 1)).
 constexpr uint32_t kMd5Constants[] = {
     0xd76aa478, 0xe8c7b756, 0x242070db, 0xc1bdceee, 0xf57c0faf, 0x4787c62a, 0xa8304613, 0xfd469501,
@@ -70,6 +73,42 @@ void hash_one_input(Md5Input& input, size_t block_count) {
 
 using Md5Lanes [[gnu::vector_size(kMd5LaneCount * sizeof(uint32_t))]] = uint32_t;
 
+// Returns the index, in the concatenation of two rows, of `word` in the first or second result of
+// exchange_words(). Width 1 interleaves each group of four, which is one instruction on every CPU.
+constexpr size_t select_source_word(size_t width, size_t word, bool is_second) {
+  const size_t row_start = (word & width) != 0 ? kMd5WordCount : 0;
+  if (width == 1) return row_start + word / 4 * 4 + word % 4 / 2 + (is_second ? 2 : 0);
+  return row_start + (word & ~width) + (is_second ? width : 0);
+}
+
+// Exchanges runs of kWidth words between the rows that are kWidth apart.
+template <size_t kWidth, size_t... kWords>
+[[gnu::always_inline]] inline void exchange_words(Md5Lanes* rows,
+                                                  std::index_sequence<kWords...> /*words*/) {
+#pragma GCC unroll 16
+  for (size_t row = 0; row < kMd5LaneCount; ++row) {
+    if ((row & kWidth) != 0) continue;
+    const Md5Lanes first = rows[row];
+    const Md5Lanes second = rows[row + kWidth];
+    rows[row] =
+        __builtin_shufflevector(first, second, select_source_word(kWidth, kWords, false)...);
+    rows[row + kWidth] =
+        __builtin_shufflevector(first, second, select_source_word(kWidth, kWords, true)...);
+  }
+}
+
+// Turns one block for each lane into one vector for each word.
+[[gnu::always_inline]] inline void transpose_words(Md5Lanes* rows) {
+  constexpr auto kWords = std::make_index_sequence<kMd5WordCount>();
+  exchange_words<1>(rows, kWords);
+  exchange_words<2>(rows, kWords);
+  // The interleaving has left each group of four rows in the order 0, 2, 1, 3.
+#pragma GCC unroll 4
+  for (size_t row = 0; row < kMd5WordCount; row += 4) std::swap(rows[row + 1], rows[row + 2]);
+  exchange_words<4>(rows, kWords);
+  exchange_words<8>(rows, kWords);
+}
+
 [[gnu::always_inline]] inline void hash_inputs_in_lanes(std::span<Md5Input* const> inputs,
                                                         size_t block_count) {
   Md5Lanes state[4];
@@ -80,25 +119,16 @@ using Md5Lanes [[gnu::vector_size(kMd5LaneCount * sizeof(uint32_t))]] = uint32_t
     data[lane] = input.data;
     for (size_t index = 0; index < 4; ++index) state[index][lane] = input.state[index];
   }
-  for (size_t offset = 0; offset < block_count * kMd5BlockSize; offset += kMd5BlockSize) {
+  const size_t size_bytes = block_count * kMd5BlockSize;
+  for (size_t offset = 0; offset < size_bytes; offset += kMd5BlockSize) {
     Md5Lanes block[kMd5WordCount];
 #pragma GCC unroll 16
     for (size_t lane = 0; lane < kMd5LaneCount; ++lane) {
       std::memcpy(&block[lane], data[lane] + offset, kMd5BlockSize);
+      __builtin_prefetch(data[lane] + std::min(offset + kMd5PrefetchDistance, size_bytes), /*rw=*/0,
+                         /*locality=*/2);
     }
-    // Four perfect shuffles transpose the 16 x 16 words.
-#pragma GCC unroll 4
-    for (int pass = 0; pass < 4; ++pass) {
-      Md5Lanes rows[kMd5WordCount];
-#pragma GCC unroll 8
-      for (size_t row = 0; row < kMd5WordCount / 2; ++row) {
-        rows[2 * row] = __builtin_shufflevector(block[row], block[row + 8], 0, 16, 1, 17, 2, 18, 3,
-                                                19, 4, 20, 5, 21, 6, 22, 7, 23);
-        rows[2 * row + 1] = __builtin_shufflevector(block[row], block[row + 8], 8, 24, 9, 25, 10,
-                                                    26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
-      }
-      std::memcpy(block, rows, sizeof(block));
-    }
+    transpose_words(block);
     hash_md5_block(state, block, std::make_index_sequence<64>());
   }
   for (size_t lane = 0; lane < inputs.size(); ++lane) {
