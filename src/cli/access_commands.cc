@@ -39,6 +39,11 @@ Result<SuspendedListing> fetch_listing(AdminConnection& admin) {
   return listing;
 }
 
+std::string describe_publicity(const BucketAccess& access) {
+  if (access.is_public) return access.policy ? "yes, and by policy" : "yes";
+  return access.policy ? "by policy" : "no";
+}
+
 Result<void> run_access_list(AdminConnection& admin, const AccessArguments& arguments) {
   const Result<SuspendedListing> listing = fetch_listing(admin);
   RECKON_RETURN_IF_ERROR(listing);
@@ -50,8 +55,11 @@ Result<void> run_access_list(AdminConnection& admin, const AccessArguments& argu
     for (const CorsRule& rule : access.cors_rules) {
       origins.insert(rule.origins.begin(), rule.origins.end());
     }
-    buckets.push_back({{"name", name}, {"public", access.is_public}, {"cors_origins", origins}});
-    rows.push_back({name, access.is_public ? "yes" : "no",
+    buckets.push_back({{"name", name},
+                       {"public", access.is_public},
+                       {"cors_origins", origins},
+                       {"policy", access.policy ? Json(access.policy->document) : Json()}});
+    rows.push_back({name, describe_publicity(access),
                     origins.empty() ? "-" : fmt::to_string(fmt::join(origins, ","))});
   }
   if (arguments.prints_json) {

@@ -63,8 +63,9 @@ struct ForgetGatewayRequest {
 struct BucketAccess {
   bool is_public = false;
   std::vector<CorsRule> cors_rules;
+  std::optional<BucketPolicy> policy;
 
-  bool is_empty() const { return !is_public && cors_rules.empty(); }
+  bool is_empty() const { return !is_public && cors_rules.empty() && !policy; }
 };
 
 // The access that `reckon monitor recover` found in a state of unknown age. It grants nothing until

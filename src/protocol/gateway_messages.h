@@ -18,6 +18,26 @@ struct CorsRule {
   std::optional<uint64_t> max_age_seconds;
 };
 
+struct KeyPattern {
+  std::string text;
+  // Otherwise only `text` itself matches.
+  bool is_prefix = false;
+
+  bool matches(std::string_view key) const {
+    return is_prefix ? key.starts_with(text) : key == text;
+  }
+};
+
+// What an S3 bucket policy grants to anybody. See journal/s3-bucket-policies.md.
+struct BucketPolicy {
+  // As it was sent. The other fields are derived from it.
+  std::string document;
+  std::vector<KeyPattern> readable_keys;
+  // These match the parameter `prefix` of a listing.
+  std::vector<KeyPattern> listable_prefixes;
+  bool allows_inspection = false;
+};
+
 // What S3 adds to a pool. journal/s3-buckets.md explains the fields.
 struct BucketSettings {
   static constexpr size_t kVersion1FieldCount = 3;
@@ -32,6 +52,8 @@ struct BucketSettings {
   uint64_t version = 0;
   // Feature level 3.
   std::vector<LifecycleRule> lifecycle_rules;
+  // Feature level 5.
+  std::optional<BucketPolicy> policy;
 };
 
 struct BucketTable {
@@ -107,6 +129,8 @@ struct UpdateBucketRequest {
   std::optional<std::vector<LifecycleRule>> lifecycle_rules;
   // With the first rules: a storage node's, for PoolLifecycle::first_cluster_time_seconds.
   std::optional<ClusterTime> cluster_time;
+  // Feature level 5. One without a document deletes the policy.
+  std::optional<BucketPolicy> policy;
 };
 
 // A DeletePoolRequest that never deletes objects, which a gateway's key may not do at once.

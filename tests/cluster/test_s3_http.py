@@ -55,7 +55,7 @@ def test_unsupported_features_are_refused(gateway):
         ("PUT", TARGET, {"Content-Range": "bytes 2-4/8"}),
         ("PUT", TARGET, {"If-None-Match": '"etag"'}),
         ("PUT", TARGET, {"If-Unmodified-Since": "Fri, 24 May 2013 00:00:00 GMT"}),
-        ("DELETE", "/default?policy", {}),
+        ("DELETE", "/default?replication", {}),
         ("GET", TARGET + "?torrent", {}),
         ("PUT", "/default?versioning", {}),
         ("POST", "/default", {}),

@@ -8,15 +8,17 @@ namespace reckon::gateway {
 // of a transfer and each commit checks it again.
 class AccessGrant {
  public:
-  // If `identity` lacks `permission` on `key_prefix`, the grant lasts while the bucket is public.
+  // If `identity` lacks `permission` on `key_prefix`, the grant lasts while anybody has it.
   AccessGrant(Scheduler& scheduler, const DirectoryCache& directory, const Identity& identity,
               Permission permission, std::string bucket_name, std::string_view key_prefix)
       : scheduler_(scheduler),
         directory_(directory),
         access_key_(identity.access_key),
         permission_(permission),
-        bucket_name_(std::move(bucket_name)),
-        needs_public_bucket_(!identity.has_permission(permission, bucket_name_, key_prefix)) {}
+        bucket_name_(std::move(bucket_name)) {
+    if (!identity.has_permission(permission, bucket_name_, key_prefix))
+      public_key_prefix_ = key_prefix;
+  }
 
   // Fails with AccessDenied if the grant has ended, or with Unavailable if that is unknown.
   Task<Result<void>> confirm_access() const;
@@ -30,7 +32,8 @@ class AccessGrant {
   std::shared_ptr<const AccessKey> access_key_;
   Permission permission_;
   std::string bucket_name_;
-  bool needs_public_bucket_;
+  // Set if the grant depends on public access.
+  std::optional<std::string> public_key_prefix_;
 };
 
 }  // namespace reckon::gateway

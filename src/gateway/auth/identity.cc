@@ -36,6 +36,20 @@ S3Result<Identity> authenticate_signature(const HttpRequest& request,
 
 }  // namespace
 
+bool is_publicly_permitted(const BucketSettings& settings, Permission permission,
+                           std::string_view key_prefix) {
+  if (permission != Permission::Read && permission != Permission::List &&
+      permission != Permission::Inspect)
+    return false;
+  if (settings.is_public) return true;
+  if (!settings.policy) return false;
+  const BucketPolicy& policy = *settings.policy;
+  if (permission == Permission::Inspect) return policy.allows_inspection;
+  return std::ranges::any_of(
+      permission == Permission::Read ? policy.readable_keys : policy.listable_prefixes,
+      [&](const KeyPattern& pattern) { return pattern.matches(key_prefix); });
+}
+
 bool Identity::has_permission(Permission permission, std::string_view bucket,
                               std::string_view key_prefix) const {
   if (!access_key || (token && token->rights.pool_name != bucket)) return false;
@@ -48,6 +62,7 @@ bool Identity::has_permission(Permission permission, std::string_view bucket,
     case Permission::ReadWrite:
       return can_read && can_write && is_in_scope;
     case Permission::Read:
+    case Permission::List:
     case Permission::ReadSettings:
       return can_read && is_in_scope;
     case Permission::Write:

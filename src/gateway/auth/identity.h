@@ -9,6 +9,8 @@ namespace reckon::gateway {
 // What an operation requires on its bucket.
 enum class Permission : uint8_t {
   Read,
+  // The right to read, for a listing.
+  List,
   // The right to read, even in a public bucket: for the tags and the ACL of an object.
   ReadSettings,
   Write,
@@ -20,6 +22,11 @@ enum class Permission : uint8_t {
   // An admin key, without a token: for making the bucket public.
   Publish,
 };
+
+// Returns whether the bucket's ACL or policy gives anybody `permission`. `key_prefix` is an
+// object's key or a listing's prefix.
+bool is_publicly_permitted(const BucketSettings& settings, Permission permission,
+                           std::string_view key_prefix);
 
 // The authenticated sender of a request.
 struct Identity {

@@ -58,8 +58,8 @@ ResponseTask handle_put_bucket_acl(const S3Request& request) {
 ResponseTask handle_get_object_acl(const S3Request& request) {
   const Result<ObjectStat> stat = co_await stat_object(request, request.path);
   RECKON_CO_RETURN_IF_ERROR(stat);
-  co_return make_acl_response(
-      request, request.bucket.settings.is_public && !is_private_object(stat->metadata));
+  co_return make_acl_response(request,
+                              is_key_public(request) && !is_private_object(stat->metadata));
 }
 
 ResponseTask handle_put_object_acl(const S3Request& request) {

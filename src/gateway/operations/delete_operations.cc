@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "client/object_requests.h"
 #include "gateway/operations/operations.h"
 #include "gateway/request/fenced_commit.h"
@@ -42,6 +44,19 @@ Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
   co_return co_await check_mutation(request, path, etags, std::move(result));
 }
 
+// Precedes the deletions, so that it also covers a request that is interrupted.
+void log_bulk_deletion(const S3Request& request,
+                       const std::vector<DeleteDocument::Entry>& entries) {
+  if (entries.empty()) return;
+  std::string_view prefix = entries.front().key;
+  for (const DeleteDocument::Entry& entry : entries) {
+    prefix = {prefix.begin(), std::ranges::mismatch(prefix, entry.key).in1};
+  }
+  spdlog::info("bulk deletion key={:?} bucket={:?} prefix={:?} object_count={}",
+               get_user_name(request.identity.access_key.get()), request.bucket_name, prefix,
+               entries.size());
+}
+
 }  // namespace
 
 ResponseTask handle_delete_object(const S3Request& request) {
@@ -56,6 +71,7 @@ ResponseTask handle_delete_objects(const S3Request& request) {
       (co_await request.read_document()).and_then(parse_delete_document);
   RECKON_CO_RETURN_IF_ERROR(document);
   const std::vector<DeleteDocument::Entry>& entries = document->entries;
+  log_bulk_deletion(request, entries);
 
   XmlWriter xml("DeleteResult");
   TaskScope tasks;

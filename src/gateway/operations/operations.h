@@ -16,6 +16,11 @@ ResponseTask handle_delete_bucket(const S3Request& request);
 ResponseTask handle_get_bucket_location(const S3Request& request);
 ResponseTask handle_get_bucket_versioning(const S3Request& request);
 
+// policy_operations.cc
+ResponseTask handle_get_bucket_policy(const S3Request& request);
+ResponseTask handle_put_bucket_policy(const S3Request& request);
+ResponseTask handle_delete_bucket_policy(const S3Request& request);
+
 // cors_operations.cc
 ResponseTask handle_get_bucket_cors(const S3Request& request);
 ResponseTask handle_put_bucket_cors(const S3Request& request);

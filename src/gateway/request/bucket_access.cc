@@ -15,6 +15,7 @@ std::optional<BucketInfo> find_cached_bucket(const Services& services, const std
 std::string_view describe_permission(Permission permission) {
   switch (permission) {
     case Permission::Read:
+    case Permission::List:
     case Permission::ReadSettings:
       return "the right to read";
     case Permission::Write:
@@ -36,9 +37,7 @@ S3Result<void> check_bucket_permission(const S3Request& request, Permission perm
                                        const std::optional<BucketInfo>& bucket) {
   const Identity& identity = request.identity;
   if (identity.has_permission(permission, path.pool, path.key)) return {};
-  if (permission == Permission::Read || permission == Permission::Inspect) {
-    if (bucket && bucket->settings.is_public) return {};
-  }
+  if (bucket && is_publicly_permitted(bucket->settings, permission, path.key)) return {};
   if (!identity.access_key) return make_http_error(kAccessDenied, "the request has no credentials");
   return make_http_error(kAccessDenied, "{}key {:?} needs {} {:?}",
                          identity.token ? "the token of " : "", identity.access_key->name,

@@ -8,8 +8,7 @@
 
 namespace reckon::gateway {
 
-// Fails unless the sender of `request` has `permission` on `path`, or the bucket is public and
-// reading suffices.
+// Fails unless the sender of `request` has `permission` on `path`, or anybody has it.
 S3Result<void> check_permission(const S3Request& request, Permission permission,
                                 const ObjectPath& path);
 
@@ -44,8 +43,9 @@ Task<Result<void>> change_bucket(const S3Request& request, Change change) {
                                                                      services.get_timeout());
   if constexpr (std::is_same_v<Change, UpdateBucketRequest>) {
     if (change.is_public != true) {
-      co_return co_await wait_for_other_gateways(
-          services, change.is_public.has_value() || change.cors_rules.has_value());
+      co_return co_await wait_for_other_gateways(services, change.is_public.has_value() ||
+                                                               change.cors_rules.has_value() ||
+                                                               change.policy.has_value());
     }
   }
   co_return {};

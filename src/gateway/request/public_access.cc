@@ -25,10 +25,15 @@ S3Result<void> check_right_to_publish(const S3Request& request) {
                          request.bucket_name);
 }
 
+bool is_key_public(const S3Request& request) {
+  return is_publicly_permitted(request.bucket.settings, Permission::Read, request.path.key);
+}
+
 S3Result<void> check_bucket_is_public(const S3Request& request) {
-  if (request.bucket.settings.is_public) return {};
+  if (is_key_public(request)) return {};
   return make_http_error(kNotImplemented,
-                         "an object cannot be public-read in the private bucket {:?}",
+                         "an object cannot be public-read in the private bucket {:?}, unless its "
+                         "policy covers the key",
                          request.bucket_name);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// Anybody may read an object if its bucket is public and the object was not sent as private.
+// Anybody may read an object if its bucket's ACL or policy says so, and the object was not sent as
+// private.
 
 #include "gateway/request/s3_request.h"
 #include "protocol/object_settings.h"
@@ -16,7 +17,9 @@ Metadata get_visible_metadata(const Identity& identity, std::string_view bucket_
                               std::string_view key, Metadata metadata);
 
 S3Result<void> check_right_to_publish(const S3Request& request);
-// An object can be public only in a public bucket.
+// Returns whether the bucket lets anybody read the key of `request`.
+bool is_key_public(const S3Request& request);
+// An object can be public only under such a key.
 S3Result<void> check_bucket_is_public(const S3Request& request);
 
 }  // namespace reckon::gateway

@@ -1,5 +1,6 @@
 #include "monitor/admin/gateway_service.h"
 
+#include "map/feature_level.h"
 #include "monitor/state/lifecycle_edits.h"
 #include "monitor/state/names.h"
 #include "monitor/state/suspended_access.h"
@@ -28,6 +29,7 @@ GatewayDirectory build_directory(const ReplicatedState& state) {
 // Every change of a key or a bucket replicates the rules of all buckets, and sends them to each
 // gateway.
 constexpr size_t kMaxTotalCorsSize = kMiB;
+constexpr size_t kMaxTotalPolicySize = kMiB;
 // These rules are also in the map, which every client receives.
 constexpr size_t kMaxTotalLifecycleSize = 32 * kKiB;
 
@@ -42,12 +44,30 @@ Result<void> check_rules_size(const BucketTable& buckets, PoolId pool, const Rul
     (other_pool == pool ? current_size : total_size) += get_encoded_size(settings.*field);
   }
   // New buckets can take the total past its limit, which must not prevent removing rules.
-  if (rules.empty() || bucket_size <= current_size) return {};
+  if (bucket_size <= std::max(current_size, get_encoded_size(Rules()))) return {};
   if (bucket_size <= kMaxBucketSize && total_size <= max_total_size) return {};
   return make_error(ErrorCode::InvalidArgument,
                     "the rules have {} bytes, and {} with those of the other buckets; the "
                     "limits are {} and {}",
                     bucket_size, total_size, kMaxBucketSize, max_total_size);
+}
+
+Result<void> set_bucket_policy(StateDraft& draft, PoolId pool, const BucketPolicy& requested) {
+  std::optional<BucketPolicy> policy;
+  if (!requested.document.empty()) policy = requested;
+  if (policy && draft.get_map().get_settings().feature_level < kRelease05FeatureLevel) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "a bucket policy needs `reckon cluster finalize`");
+  }
+  RECKON_RETURN_IF_ERROR(check_rules_size(draft.get_cluster_record().buckets, pool, policy,
+                                          &BucketSettings::policy, kMaxTotalPolicySize));
+  draft.edit_bucket(pool).policy = std::move(policy);
+  return {};
+}
+
+std::string_view describe_policy_change(const UpdateBucketRequest& request) {
+  if (!request.policy) return "";
+  return request.policy->document.empty() ? " policy=deleted" : " policy=replaced";
 }
 
 Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request) {
@@ -68,6 +88,8 @@ Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request
                          &BucketSettings::lifecycle_rules, kMaxTotalLifecycleSize));
     RECKON_RETURN_IF_ERROR(set_lifecycle_rules(draft, request));
   }
+  if (request.policy)
+    RECKON_RETURN_IF_ERROR(set_bucket_policy(draft, request.pool, *request.policy));
   supersede_suspended_settings(draft.edit_cluster_record(), request);
   BucketSettings& settings = draft.edit_bucket(request.pool);
   settings.cors_rules = request.cors_rules.value_or(settings.cors_rules);
@@ -106,12 +128,13 @@ Task<Result<Epoch>> GatewayService::handle_request(UpdateBucketRequest request) 
   const Result<Epoch> epoch = co_await changes_.commit_edit(
       request.origin,
       fmt::format(
-          "set bucket {}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
+          "set bucket {}{}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
           describe_setting("public", request.is_public),
           request.cors_rules ? fmt::format(" cors_rules={}", request.cors_rules->size()) : "",
           request.lifecycle_rules
               ? fmt::format(" lifecycle_rules={}", request.lifecycle_rules->size())
-              : ""),
+              : "",
+          describe_policy_change(request)),
       [&](StateDraft& draft) { return update_bucket(draft, request); });
   // A node applies the previous rules until its lease expires.
   if (epoch && request.lifecycle_rules) co_await wait_for_leases_before(*epoch);

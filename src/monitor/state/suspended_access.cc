@@ -45,6 +45,8 @@ void suspend_access(ClusterRecord& record, const std::set<std::string>& trusted_
   move_keys(suspended.keys, record.access_keys.keys, is_trusted);
   for (auto& [pool, settings] : record.buckets.settings) {
     if (std::exchange(settings.is_public, false)) suspended.buckets[pool].is_public = true;
+    if (settings.policy)
+      suspended.buckets[pool].policy = std::exchange(settings.policy, std::nullopt);
     if (!settings.cors_rules.empty()) {
       suspended.buckets[pool].cors_rules = std::exchange(settings.cors_rules, {});
     }
@@ -63,6 +65,7 @@ Result<void> resolve_suspended_access(ClusterRecord& record,
     if (!request.is_confirmed) continue;
     BucketSettings& settings = record.buckets.settings[pool];
     settings.is_public |= access.is_public;
+    if (access.policy) settings.policy = std::move(access.policy);
     if (!access.cors_rules.empty()) settings.cors_rules = std::move(access.cors_rules);
   }
   ++record.access_keys.version;
@@ -75,6 +78,7 @@ void supersede_suspended_settings(ClusterRecord& record, const UpdateBucketReque
   const auto entry = buckets.find(request.pool);
   if (entry == buckets.end()) return;
   if (request.is_public) entry->second.is_public = false;
+  if (request.policy) entry->second.policy.reset();
   if (request.cors_rules) entry->second.cors_rules.clear();
   if (entry->second.is_empty()) buckets.erase(entry);
 }

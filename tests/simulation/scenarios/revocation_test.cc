@@ -622,6 +622,22 @@ TEST_F(Revocation, SuspendedAccessSurvivesASecondRebuild) {
   EXPECT_EQ(get_object(gateways.back(), user_key), "");
 }
 
+TEST_F(Revocation, RebuildSuspendsABucketPolicyUntilItIsConfirmed) {
+  const BucketPolicy policy{.document = "document", .readable_keys = {{.is_prefix = true}}};
+  call_admin(UpdateBucketRequest{.pool = pg.pool, .is_public = false, .policy = policy});
+  EXPECT_EQ(get_object(gateways.back(), std::nullopt), "");
+  const RebuildOptions options{.restored_keys = {admin_key, gateway_key, other_key}};
+  rebuild_without_change([] {}, options);
+  EXPECT_EQ(get_object(gateways.back(), std::nullopt), "AccessDenied");
+  call_admin(ResolveSuspendedAccessRequest{true, {}, {pg.pool}});
+  EXPECT_EQ(get_object(gateways.back(), std::nullopt), "");
+
+  rebuild_without_change([] {}, options);
+  call_admin(UpdateBucketRequest{.pool = pg.pool, .policy = BucketPolicy()});
+  EXPECT_THAT(call_admin(ListSuspendedAccessRequest{}).buckets, IsEmpty());
+  EXPECT_EQ(get_object(gateways.back(), std::nullopt), "AccessDenied");
+}
+
 TEST_F(Revocation, RevokedAdminKeyCannotConfirmItselfAfterARebuild) {
   const AccessKey old_key = make_key("old-admin", Role::Admin);
   call_admin(CreateKeyRequest{old_key});
