@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "monitor/state/pg_record_table.h"
@@ -17,8 +19,16 @@ struct SlotAssignment {
 // The slot table of every pg that has one. Pure and deterministic.
 class SlotTableSet {
  public:
-  // The tables of each coded pool, by pg index. A pg without a table has an empty string.
-  using EncodedTables = std::map<PoolId, std::vector<std::string>>;
+  // A table names each holder by its index in `holders`. That makes it a quarter of the size, and
+  // shortens the time for which a snapshot holds the event loop (journal/slot-tables.md).
+  struct EncodedTables {
+    // Every store that has had a slot.
+    std::vector<SlotHolder> holders;
+    // The tables of each coded pool, by pg index. A pg without a table has an empty string.
+    std::map<PoolId, std::vector<std::string>> pools;
+
+    bool empty() const { return pools.empty(); }
+  };
 
   // Restores the result of get_encoded_tables().
   static Result<SlotTableSet> decode_tables(EncodedTables encoded_tables);
@@ -47,10 +57,14 @@ class SlotTableSet {
   void skip_versions(uint64_t count);
 
  private:
+  std::string encode_table(const SlotTable& table);
+
   // Version 0 means no table.
   std::map<PoolId, std::vector<SlotTable>> tables_;
   // See PgRecordTable::encoded_records_.
   EncodedTables encoded_tables_;
+  // The indexes of `encoded_tables_.holders`.
+  absl::flat_hash_map<std::pair<NodeId, StoreId>, uint32_t> holder_indexes_;
   uint64_t change_count_ = 0;
 };
 
