@@ -15,7 +15,8 @@ ThreadPool::~ThreadPool() {
 
 void ThreadPool::submit(Callback<> work) {
   std::unique_lock lock(mutex_);
-  if (threads_.size() < std::min(unfinished_count_ + 1, max_thread_count_)) {
+  if (threads_.size() <= unfinished_count_ && may_add_thread()) {
+    last_start_time_ = std::chrono::steady_clock::now();
     try {
       threads_.emplace_back([this] { run_worker(); });
     } catch (const std::system_error&) {
@@ -32,6 +33,13 @@ void ThreadPool::submit(Callback<> work) {
   work_available_.notify_one();
 }
 
+bool ThreadPool::may_add_thread() const {
+  constexpr size_t kStalledThreadFactor = 4;
+  return threads_.size() < max_thread_count_ ||
+         (threads_.size() < kStalledThreadFactor * max_thread_count_ &&
+          std::chrono::steady_clock::now() - last_start_time_ >= stall_timeout_);
+}
+
 void ThreadPool::wait_until_idle() {
   std::unique_lock lock(mutex_);
   became_idle_.wait(lock, [&] { return unfinished_count_ == 0; });
@@ -44,6 +52,7 @@ void ThreadPool::run_worker() {
     if (is_stopping_) return;
     Callback<> work = std::move(queue_.front());
     queue_.pop_front();
+    last_start_time_ = std::chrono::steady_clock::now();
     lock.unlock();
     work();
     work = nullptr;

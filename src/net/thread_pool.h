@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -12,9 +13,14 @@ namespace reckon::net {
 
 // Runs blocking work. Starts a thread only when every existing one is busy. Callers bound the
 // queue, by limiting their own work in flight.
+//
+// Writes to a stalled disk can block every thread, although its reads still work. So while no work
+// has started for `stall_timeout`, the pool may grow to four times `max_thread_count`.
 class ThreadPool {
  public:
-  explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  explicit ThreadPool(size_t max_thread_count,
+                      std::chrono::milliseconds stall_timeout = std::chrono::seconds(1))
+      : max_thread_count_(max_thread_count), stall_timeout_(stall_timeout) {}
   // Waits for running work and discards queued work.
   ~ThreadPool();
 
@@ -23,10 +29,14 @@ class ThreadPool {
   void wait_until_idle();
 
  private:
+  bool may_add_thread() const;
   void run_worker();
 
   const size_t max_thread_count_;
+  const std::chrono::milliseconds stall_timeout_;
   std::mutex mutex_;
+  // When a thread was last created or took work.
+  std::chrono::steady_clock::time_point last_start_time_;
   std::condition_variable work_available_;
   std::condition_variable became_idle_;
   std::deque<Callback<>> queue_;

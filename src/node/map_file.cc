@@ -134,11 +134,18 @@ void MapFile::save_map(const MapPointer& map) {
   if (needs_write && write_task_.get_task_count() == 0) write_task_.spawn(write_changed_maps());
 }
 
-Task<void> MapFile::wait_until_saved() {
+Task<void> MapFile::wait_until_saved(std::optional<Duration> timeout) {
+  const MonotonicTime start_time = scheduler_.get_time();
+  Timer timer(scheduler_);
   for (const uint64_t change_count = change_count_; written_change_count_ < change_count;) {
-    const Future<> written;
-    write_waiters_.emplace_back(written.get_callback());
-    co_await written;
+    const Future<> wakeup;
+    if (timeout) {
+      const Duration remaining_time = *timeout - (scheduler_.get_time() - start_time);
+      if (remaining_time <= 0s) co_return;
+      timer.start(remaining_time, wakeup.get_callback());
+    }
+    write_waiters_.emplace_back(wakeup.get_callback());
+    co_await wakeup;
   }
 }
 
@@ -148,7 +155,9 @@ Task<void> MapFile::write_changed_maps() {
     const FileContents contents{rebuild_number_, fingerprint_, encode_full_map(*map_)};
     const auto write = compute_in_background(
         scheduler_, std::bind_front(write_contents, std::ref(file_system_), contents));
+    write_start_time_ = scheduler_.get_time();
     const Result<void> written = co_await write;
+    write_start_time_.reset();
     if (written) {
       RECKON_COUNT_EVENT("node_map_saved");
       saved_fingerprint_ = contents.fingerprint;

@@ -22,8 +22,12 @@ class MapFile {
 
   // Starts a write if `map` needs one.
   void save_map(const MapPointer& map);
-  // Returns once the write that the last save_map() needed has ended.
-  Task<void> wait_until_saved();
+  // Returns once the write that the last save_map() needed has ended, or after `timeout`.
+  Task<void> wait_until_saved(std::optional<Duration> timeout = {});
+  // Returns for how long the write in progress has lasted, or 0.
+  Duration get_write_delay() const {
+    return write_start_time_ ? scheduler_.get_time() - *write_start_time_ : 0s;
+  }
 
   // The last rebuild that this directory took part in, or 0.
   uint64_t get_rebuild_number() const { return rebuild_number_; }
@@ -43,6 +47,7 @@ class MapFile {
   // How often `fingerprint_` has changed, and how many of those changes a finished write covered.
   uint64_t change_count_ = 0;
   uint64_t written_change_count_ = 0;
+  std::optional<MonotonicTime> write_start_time_;
   std::vector<Callback<>> write_waiters_;
   TaskScope write_task_;
   Timer retry_timer_{scheduler_};
