@@ -60,6 +60,9 @@ reckon_add_rule_tests(peering "${two_replicas}" LEASE_WAIT SEAL_ON_SKIPPED_EPOCH
                       BOOT_CHECK_IN_CONFIRMATION STAGED_KEY_CHECK MEMBERSHIP_CHECK_IN_READ)
 reckon_add_rule_tests(peering "${restored_backup}" STATE_CHECK ACTIVATION_CHECK)
 
+reckon_add_model_test(pg_reset current_rules holds)
+reckon_add_rule_tests(pg_reset "" CHECK_AT_COMMIT VERSION_JUMP PURGE_FLOOR RETURN_CHECK RECORD_GUARD)
+
 set(shard_collection WRITES=2 ACTIVATIONS=2 INDEX_FAULTS=1 DELAYS=1 DISPUTES=1)
 set(shard_release MOVES=2 ACTIVATIONS=2 INDEX_FAULTS=1)
 set(shard_power_loss MOVES=2 RESTARTS=1 DELAYS=1)

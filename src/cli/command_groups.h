@@ -22,6 +22,7 @@ void add_monitor_recover_commands(Command root);
 void add_node_change_commands(Command root);
 void add_node_report_commands(Command root);
 void add_object_commands(Command root);
+void add_pg_commands(Command root);
 void add_pool_commands(Command root);
 void add_prefix_commands(Command root);
 void add_scrub_commands(Command root);

@@ -23,6 +23,7 @@ void add_all_commands(Command root) {
   add_status_commands(root);
   add_top_commands(root);
   add_pool_commands(root);
+  add_pg_commands(root);
   add_key_commands(root);
   add_access_commands(root);
   add_scrub_commands(root);

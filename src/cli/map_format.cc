@@ -9,7 +9,8 @@ namespace {
 
 const char* get_pool_state_name(const PoolInfo& pool) {
   if (pool.phase != PoolPhase::Active) return "deleting";
-  return pool.has_reached_quota ? "full" : "active";
+  if (pool.has_reached_quota) return "full";
+  return pool.conversion ? "converting" : "active";
 }
 
 }  // namespace

@@ -37,7 +37,9 @@ double compute_mean_replica_bytes(const NodeListing& listing, uint64_t target_co
   return live_bytes / std::max<uint64_t>(reported_count, 1) * holders_per_replica;
 }
 
-MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& planned_map) {
+// With `is_gradual`, a node releases replicas as it receives others.
+MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& planned_map,
+                                 bool is_gradual = false) {
   MovementPreview preview{.estimate = estimate_movement(*listing.map, planned_map),
                           .max_load_before = compute_max_load(*listing.map),
                           .max_load_after = compute_max_load(planned_map),
@@ -48,7 +50,7 @@ MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& p
     const NodeUsage& usage = listing.statuses.at(id).report.usage;
     // A node that is out holds only pgs that it gets back.
     const uint64_t received_count =
-        listing.map->get_liveness(id).is_in ? movement.received_count : 0;
+        listing.map->get_liveness(id).is_in && !is_gradual ? movement.received_count : 0;
     // The second term includes the data of earlier changes that has yet to arrive.
     const double peak_bytes =
         usage.used_bytes + std::max(replica_bytes * received_count,
@@ -61,8 +63,8 @@ MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& p
   return preview;
 }
 
-Result<void> check_capacity(const PlacementArguments& arguments, const MovementPreview& preview) {
-  if (!preview.overfull_nodes.empty() && !arguments.ignores_capacity) {
+Result<void> check_capacity(const MovementPreview& preview) {
+  if (!preview.overfull_nodes.empty()) {
     return make_error(ErrorCode::Unsafe,
                       "moving about {} would make {} more than {}% full; add nodes first, or pass "
                       "--ignore-capacity",
@@ -104,12 +106,16 @@ void add_placement_options(Command command, PlacementArguments& arguments) {
                    fmt::format("Proceed even if a node would be over {}% full", kMaxFillPercent));
 }
 
+Result<void> check_capacity_after_move(const NodeListing& listing, const ClusterMap& planned_map) {
+  return check_capacity(preview_movement(listing, planned_map, /*is_gradual=*/true));
+}
+
 Result<void> change_placement(const PlacementArguments& arguments, const NodeListing& listing,
                               const ClusterMap& planned_map, std::string_view description,
                               const std::function<Result<Epoch>(uint64_t)>& commit_change) {
   const MovementPreview preview = preview_movement(listing, planned_map);
   RECKON_RETURN_IF_ERROR(check_host_count(*listing.map, planned_map));
-  RECKON_RETURN_IF_ERROR(check_capacity(arguments, preview));
+  if (!arguments.ignores_capacity) RECKON_RETURN_IF_ERROR(check_capacity(preview));
   const Result<Epoch> epoch =
       arguments.is_dry_run ? listing.map->get_epoch() : commit_change(hash_placement(*listing.map));
   RECKON_RETURN_IF_ERROR(epoch);

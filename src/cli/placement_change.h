@@ -22,6 +22,10 @@ Result<void> change_placement(const PlacementArguments& arguments, const NodeLis
                               const ClusterMap& planned_map, std::string_view description,
                               const std::function<Result<Epoch>(uint64_t)>& commit_change);
 
+// For a move in small steps, during which the nodes also release data. Fails with Unsafe if a node
+// has too little space for its share of `planned_map`.
+Result<void> check_capacity_after_move(const NodeListing& listing, const ClusterMap& planned_map);
+
 // Returns a `commit_change` that sends `request`.
 template <typename Request>
 auto bind_placement_request(AdminConnection& admin, Request request) {

@@ -1,6 +1,7 @@
 #include "cli/admin_command.h"
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
+#include "cli/placement_change.h"
 #include "cli/pool_usage.h"
 #include "config/quantity.h"
 #include "erasure/profile.h"
@@ -31,6 +32,7 @@ struct SetArguments : AdminArguments {
   std::optional<std::string> protection;
   std::optional<std::string> quota;
   std::optional<std::string> failure_domain;
+  bool ignores_capacity = false;
   CodingArguments coding;
 };
 
@@ -161,6 +163,20 @@ Result<PoolInfo> resolve_pool(AdminConnection& admin, const std::string& name) {
   return make_error(ErrorCode::PoolNotFound, "pool {:?} does not exist", name);
 }
 
+// A leader of release 0.4 would ignore the new domain, so this checks the feature level too.
+Result<void> check_conversion(AdminConnection& admin, const SetArguments& arguments, PoolInfo pool,
+                              FailureDomain domain) {
+  if (domain == pool.failure_domain) return {};
+  const Result<NodeListing> listing = fetch_all_nodes(admin);
+  RECKON_RETURN_IF_ERROR(listing);
+  MapEditor editor(listing->map);
+  RECKON_RETURN_IF_ERROR(change_failure_domain(editor, pool, domain));
+  pool.conversion.reset();
+  RECKON_RETURN_IF_ERROR(editor.update_pool(pool));
+  if (arguments.ignores_capacity) return {};
+  return check_capacity_after_move(*listing, *editor.build_map());
+}
+
 Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments) {
   if (!arguments.protection && !arguments.quota && !arguments.failure_domain &&
       arguments.coding.is_empty()) {
@@ -175,15 +191,11 @@ Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments)
   request.coding = *coding;
   const Result<PoolInfo> current = resolve_pool(admin, arguments.name);
   RECKON_RETURN_IF_ERROR(current);
-  if (arguments.failure_domain &&
-      parse_failure_domain(*arguments.failure_domain) != current->failure_domain) {
-    return make_error(
-        ErrorCode::InvalidArgument,
-        "pool {:?} has failure domain {}, and this release cannot change that; create "
-        "a pool with --failure-domain {} and copy the objects",
-        current->name, format_failure_domain(current->failure_domain), *arguments.failure_domain);
-  }
   request.pool = current->id;
+  if (arguments.failure_domain) {
+    request.failure_domain = parse_failure_domain(*arguments.failure_domain);
+    RECKON_RETURN_IF_ERROR(check_conversion(admin, arguments, *current, *request.failure_domain));
+  }
   const Result<PoolInfo> pool = admin.call_leader(request);
   RECKON_RETURN_IF_ERROR(pool);
   if (arguments.prints_json) {
@@ -220,8 +232,11 @@ void add_set_command(Command pool) {
   set.add_option("--quota", arguments.quota,
                  "Refuse puts once the objects total this size; 0 removes the quota")
       .set_value_name("SIZE");
-  add_failure_domain_option(set, arguments.failure_domain,
-                            "Fail unless the pool has this one; it cannot change");
+  add_failure_domain_option(
+      set, arguments.failure_domain,
+      "Move the replicas, in the background, until they are in distinct ones");
+  set.add_flag("--ignore-capacity", arguments.ignores_capacity,
+               "Change the failure domain even if a node would become nearly full");
   add_coding_options(set, arguments.coding);
 }
 

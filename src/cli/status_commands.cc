@@ -84,6 +84,22 @@ Json make_settings_json(const ClusterSettings& settings) {
   return {{"damping", settings.is_damping_enabled}, {"maintenance", settings.is_in_maintenance}};
 }
 
+Json make_recovery_json(const ClusterStatus& status) {
+  const std::optional<Duration>& time = status.remaining_recovery_time;
+  return {{"remaining_bytes", status.remaining_recovery_bytes},
+          {"eta_s", time ? Json(std::chrono::ceil<std::chrono::seconds>(*time).count()) : Json()}};
+}
+
+std::string describe_recovery(const ClusterStatus& status) {
+  std::string text =
+      "about " + format_approximate_size(status.remaining_recovery_bytes) + " to copy";
+  if (const std::optional<Duration>& time = status.remaining_recovery_time) {
+    text += " in " + format_duration(*time < 2min ? std::chrono::ceil<std::chrono::seconds>(*time)
+                                                  : std::chrono::ceil<std::chrono::minutes>(*time));
+  }
+  return text;
+}
+
 Json make_report_json(const StatusReport& report) {
   const ClusterStatus& status = report.status;
   const auto make_null_without_quorum = [&](Json value) {
@@ -105,6 +121,7 @@ Json make_report_json(const StatusReport& report) {
           {"pool_count", report.pool_count},
           {"pgs", make_null_without_quorum(make_pg_summary_json(status.pgs))},
           {"usage", make_null_without_quorum(make_usage_json(status.usage))},
+          {"recovery", make_null_without_quorum(make_recovery_json(status))},
           {"settings", make_null_without_quorum(make_settings_json(status.settings))},
           {"warnings", status.warnings}};
 }
@@ -137,6 +154,7 @@ void print_report(const StatusReport& report) {
                                               format_approximate_size(status.usage.capacity_bytes),
                                               format_approximate_size(status.usage.live_bytes))});
   }
+  if (status.remaining_recovery_bytes > 0) rows.push_back({"recovery", describe_recovery(status)});
   if (status.health != Health::Ok && status.pgs.min_copy_count) {
     rows.push_back({"fewest copies", fmt::to_string(*status.pgs.min_copy_count)});
   }

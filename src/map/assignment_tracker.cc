@@ -100,10 +100,14 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
     const bool is_same_pool = previous_pool != nullptr && *previous_pool == pool;
     if (!has_node_changed && is_same_pool) continue;
     PoolState& state = entry->second;
-    if (previous_pool != nullptr && !have_same_placement(*previous_pool, pool)) {
+    const bool needs_full_scan =
+        (have_zones_changed && pool.uses_zones()) ||
+        (previous_pool != nullptr && !have_same_placement(*previous_pool, pool));
+    // Each activation then ends, even with the same members.
+    if (previous_pool != nullptr && (previous_pool->pg_count != pool.pg_count ||
+                                     previous_pool->replica_count != pool.replica_count)) {
       state.reset_placements(pool);
     }
-    const bool needs_full_scan = have_zones_changed && pool.failure_domain == FailureDomain::Zone;
     if (needs_full_scan) state.last_members = LastMemberTable(pool);
     std::vector<PgId> affected_pgs;
     if (is_eligible) {

@@ -30,7 +30,9 @@ Result<void> validate_pool(const PoolInfo& pool) {
   }
   RECKON_RETURN_IF_ERROR(check_range("pool phase", static_cast<uint64_t>(pool.phase), 0,
                                      static_cast<uint64_t>(PoolPhase::Fencing)));
-  return check_range("failure domain", static_cast<uint64_t>(pool.failure_domain), 0,
+  const FailureDomain max_domain =
+      std::max(pool.failure_domain, pool.conversion.value_or(DomainConversion{}).former_domain);
+  return check_range("failure domain", static_cast<uint64_t>(max_domain), 0,
                      static_cast<uint64_t>(FailureDomain::Zone));
 }
 

@@ -97,6 +97,17 @@ struct PoolCoding {
   friend bool operator==(const PoolCoding&, const PoolCoding&) = default;
 };
 
+// A change of a pool's failure domain that is in progress.
+struct DomainConversion {
+  static constexpr int kSliceCount = 16;
+
+  FailureDomain former_domain = FailureDomain::Rack;
+  // Bit n is set while the pgs that start in slice n of the key hashes still use `former_domain`.
+  uint16_t pending_slices = UINT16_MAX;
+
+  friend bool operator==(const DomainConversion&, const DomainConversion&) = default;
+};
+
 struct PoolInfo {
   static constexpr size_t kVersion1FieldCount = 5;
   PoolId id;
@@ -104,12 +115,13 @@ struct PoolInfo {
   // A power of two.
   uint32_t pg_count = 0;
   uint32_t replica_count = 3;
+  // Placement uses get_failure_domain() of pg_layout.h.
   FailureDomain failure_domain = FailureDomain::Rack;
   // Clients add it to the versions that nodes store, so that no version of a deleted pool recurs in
   // a later one of the same name.
   uint64_t version_floor = 0;
 
-  // Only the following fields can change.
+  // Only the following fields and `failure_domain` can change.
   PoolPhase phase = PoolPhase::Active;
   // The pool cannot be deleted.
   bool is_protected = false;
@@ -121,10 +133,18 @@ struct PoolInfo {
   std::optional<PoolLifecycle> lifecycle;
   // Feature level 5. Once present, it stays.
   std::optional<PoolCoding> coding;
+  // Feature level 5.
+  std::optional<DomainConversion> conversion;
+
+  // Returns whether any pg may use FailureDomain::Zone.
+  bool uses_zones() const {
+    return failure_domain == FailureDomain::Zone ||
+           (conversion && conversion->former_domain == FailureDomain::Zone);
+  }
 
   // Returns the lowest client level that can place the pool's pgs, or 0 if any can.
   uint32_t get_client_level() const {
-    return failure_domain == FailureDomain::Zone ? kRelease05FeatureLevel : 0;
+    return uses_zones() || conversion ? kRelease05FeatureLevel : 0;
   }
 
   friend bool operator==(const PoolInfo&, const PoolInfo&) = default;

@@ -12,9 +12,17 @@ HashRange get_hash_range(const PoolInfo& pool, PgId pg) {
   return {first, first | suffix_mask};
 }
 
+FailureDomain get_failure_domain(const PoolInfo& pool, PgId pg) {
+  if (!pool.conversion) return pool.failure_domain;
+  constexpr uint64_t kSliceSize = UINT64_MAX / DomainConversion::kSliceCount + 1;
+  const uint64_t slice = get_hash_range(pool, pg).first / kSliceSize;
+  return (pool.conversion->pending_slices >> slice & 1) != 0 ? pool.conversion->former_domain
+                                                             : pool.failure_domain;
+}
+
 bool have_same_placement(const PoolInfo& left, const PoolInfo& right) {
   return left.pg_count == right.pg_count && left.replica_count == right.replica_count &&
-         left.failure_domain == right.failure_domain;
+         left.failure_domain == right.failure_domain && left.conversion == right.conversion;
 }
 
 }  // namespace reckon

@@ -50,6 +50,9 @@ inline PgId get_pg(const PoolInfo& pool, uint64_t key_hash) {
 // `pool.pg_count` times 2 to the power of that depth.
 HashRange get_hash_range(const PoolInfo& pool, PgId pg);
 
+// Differs from `pool.failure_domain` for a pg that awaits its conversion.
+FailureDomain get_failure_domain(const PoolInfo& pool, PgId pg);
+
 // Returns whether two versions of a pool have the same pgs, and place them alike on any nodes.
 bool have_same_placement(const PoolInfo& left, const PoolInfo& right);
 

@@ -44,7 +44,7 @@ ReplicaSet place_pg(const ClusterMap& map, PgId pg, Eligibility eligibility) {
 
   const uint32_t replica_count = pool->replica_count;
   const uint32_t rack_count = std::min(replica_count, map.get_rack_count(eligibility));
-  const auto run_passes = [&, domain = pool->failure_domain](ReplicaSelector& selector) {
+  const auto run_passes = [&, domain = get_failure_domain(*pool, pg)](ReplicaSelector& selector) {
     return (domain != FailureDomain::Zone ||
             select_distinct_zones(selector, map, replica_count, eligibility)) &&
            (domain == FailureDomain::Host ||

@@ -14,6 +14,10 @@ Result<std::string> resolve_node_zone(const MapEditor& map, const NodeInfo& node
 // Fails with InvalidArgument, naming the remedy, if `map` accepts no pool with FailureDomain::Zone.
 Result<void> check_accepts_zone_pool(const MapEditor& map);
 
+// Starts the conversion of `pool` to `domain`, or reverses the one from it, and raises the minimum
+// client level of `map`. The caller stores `pool`. Fails with InvalidArgument, naming the remedy.
+Result<void> change_failure_domain(MapEditor& map, PoolInfo& pool, FailureDomain domain);
+
 // Returns Zone if `map` accepts a zone pool and its nodes that are in have `replica_count` zones.
 FailureDomain select_default_failure_domain(const MapEditor& map, uint32_t replica_count);
 

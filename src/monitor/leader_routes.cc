@@ -84,6 +84,7 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<ListChangesRequest>({Role::Admin}, &Leadership::changes);
   add_route<ChangeNodesRequest>({Role::Admin}, &Leadership::node_admin);
   add_route<SetWeightsRequest>({Role::Admin}, &Leadership::node_admin);
+  add_route<ResetPgsRequest>({Role::Admin}, &Leadership::pg_resets);
   add_route<CreatePoolRequest>({Role::Admin, Role::Gateway}, &Leadership::pool_admin);
   add_route<UpdatePoolRequest>({Role::Admin}, &Leadership::pool_admin);
   add_route<DeletePoolRequest>({Role::Admin}, &Leadership::pool_deleter);

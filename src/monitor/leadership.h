@@ -5,9 +5,11 @@
 #include "monitor/admin/gateway_service.h"
 #include "monitor/admin/membership_service.h"
 #include "monitor/admin/node_admin_service.h"
+#include "monitor/admin/pg_reset_service.h"
 #include "monitor/admin/status_service.h"
 #include "monitor/liveness/registration_service.h"
 #include "monitor/pg_records/pg_record_service.h"
+#include "monitor/pools/domain_converter.h"
 #include "monitor/pools/pool_admin_service.h"
 #include "monitor/slots/slot_service.h"
 
@@ -29,6 +31,8 @@ struct Leadership {
         changes(context, edits, confirmer),
         pool_admin(context, changes),
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
+        domain_converter(context, edits, liveness),
+        pg_resets(context, changes),
         status(context, liveness, returns, commits, pool_deleter, pool_admin.get_quotas()),
         node_admin(context, changes, liveness),
         cluster_admin(context, changes),
@@ -49,6 +53,8 @@ struct Leadership {
   ChangeExecutor changes;
   PoolAdminService pool_admin;
   PoolDeleter pool_deleter;
+  DomainConverter domain_converter;
+  PgResetService pg_resets;
   StatusService status;
   NodeAdminService node_admin;
   ClusterAdminService cluster_admin;

@@ -64,10 +64,15 @@ Result<void> StorageNode::check_health() const {
 }
 
 // This and activate_pg() put the pool and the members of an activation into the map file of each
-// node that it seals or stages, before it commits.
-Task<bool> StorageNode::wait_for_map(MapStamp stamp, NodeId peer) {
+// node that it seals or stages, before it commits. A stalled disk is exempt from that for a seal,
+// as a node that is down is.
+Task<bool> StorageNode::wait_for_map(MapStamp stamp, NodeId peer, bool is_for_stage) {
   if (!co_await maps_.catch_up_with_peer(stamp, peer)) co_return false;
-  co_await map_file_.wait_until_saved();
+  if (is_for_stage) {
+    co_await map_file_.wait_until_saved();
+  } else if (!is_disk_stalled()) {
+    co_await map_file_.wait_until_saved(options_.disk_stall_timeout - map_file_.get_write_delay());
+  }
   co_return true;
 }
 
@@ -118,6 +123,8 @@ HeartbeatRequest StorageNode::build_heartbeat() {
     report.cpu =
         stall_meter_.build_report(traffic_count, get_map()->get_liveness(options_.node_id).is_slow);
     report.peering_pgs = pg_host_->list_peering_pgs();
+    report.has_overdue_peering = pg_host_->has_overdue_peering(report.peering_pgs);
+    report.recovery = pg_host_->get_context().recovery_throttle.get_progress();
     report.damage = pg_host_->get_damage_report();
     clients_.sample_request_stages();
   }
@@ -155,6 +162,10 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   for (const NodeId peer : reply.absent_peers) links_.remove_link(peer);
   if (reply.has_reached_leader) {
     clients_.set_slow_nodes(reply.slow_nodes);
+    if (const MonotonicTime now = scheduler_.get_time(); pg_host_) {
+      pg_host_->get_context().recovery_throttle.record_latency(
+          BackgroundPacer::SampleKind::Heartbeat, now - send_time, now);
+    }
     if (keys_.get_version() > 0) keys_.record_confirmation(send_time, scheduler_.get_time());
   }
   if (reply.lease) {

@@ -68,7 +68,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   }
   ClusterTime get_cluster_time() override { return clock_.get_time(); }
   std::optional<ExpiryClockReading> get_expiry_clock() const override { return expiry_clock_; }
-  Task<bool> wait_for_map(MapStamp stamp, NodeId peer) override;
+  Task<bool> wait_for_map(MapStamp stamp, NodeId peer, bool is_for_stage) override;
   Task<Result<PgRecord>> read_pg_record(ReadPgRecordRequest request) override;
   Task<Result<PgRecord>> activate_pg(ActivatePgRequest request) override;
   Task<Result<PgRecord>> update_holder(UpdateHolderRequest request) override;
@@ -88,7 +88,10 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   void handle_map(const MapPointer& map);
   void close_stalled_connections(const ClusterMap& previous_map, const ClusterMap& map);
   void raise_request_floor();
-  bool is_disk_stalled() const { return store_.get_write_delay() >= options_.disk_stall_timeout; }
+  bool is_disk_stalled() const {
+    return std::max(store_.get_write_delay(), map_file_.get_write_delay()) >=
+           options_.disk_stall_timeout;
+  }
   Member get_member() const;
 
   Task<void> run_handover(Callback<> on_done);

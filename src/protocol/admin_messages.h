@@ -76,6 +76,9 @@ struct UpdatePoolRequest {
   std::optional<uint64_t> quota_bytes;
   ChangeOrigin origin;
   std::optional<CodingChange> coding;
+  std::optional<FailureDomain> failure_domain;
+
+  bool is_valid() const { return failure_domain <= FailureDomain::Zone; }
 };
 
 // Changes the settings that are present.

@@ -14,7 +14,8 @@ enum class Health : uint8_t {
   // Every pg is healthy, every node that is in is up, and every monitor is in the quorum.
   Ok = 0,
   Degraded = 1,
-  // Some pg does not serve every operation, or the monitors have no quorum.
+  // Some pg does not serve every operation, other than in a routine failover, or the monitors have
+  // no quorum.
   Unavailable = 2,
 };
 
@@ -90,6 +91,8 @@ struct PgSummary {
   std::optional<int> min_spare_slot_count;
   // The pgs with too many slots on one host, rack or zone, as after a change of labels.
   uint64_t misplaced_pg_count = 0;
+  // The peering pgs that still serve reads, and will start as soon as a write waits for them.
+  uint64_t failover_count = 0;
 
   uint64_t get_count(PgState state) const;
   uint64_t get_total_count() const;
@@ -118,6 +121,10 @@ struct ClusterStatus {
   std::vector<std::string> warnings;
   // The substitutes whose lack of space delays the release of a former member.
   std::set<NodeId> waiting_substitutes;
+  // The sum of RecoveryProgress::remaining_bytes.
+  uint64_t remaining_recovery_bytes = 0;
+  // Until the last node has copied its part at its recent rate. Absent if one has no rate.
+  std::optional<Duration> remaining_recovery_time;
 };
 
 // What the leader knows about a node beyond the map.

@@ -117,6 +117,14 @@ struct CpuReport {
 
 inline constexpr Duration kMaxLeaderContactAge = 500ms;
 
+// Of the copies that a node is making of other nodes' replicas.
+struct RecoveryProgress {
+  // An estimate.
+  uint64_t remaining_bytes = 0;
+  // A recent mean.
+  uint64_t bytes_per_second = 0;
+};
+
 // What a node observes at the time of a heartbeat. Each replaces the previous one.
 struct NodeReport {
   // Keeps the cost of a heartbeat independent of the backlog that delays it.
@@ -141,6 +149,9 @@ struct NodeReport {
   bool has_quarantine = false;
   // Absent from release 0.4.
   std::optional<CpuReport> cpu;
+  RecoveryProgress recovery;
+  // One of `peering_pgs` has taken longer than a routine failover does.
+  bool has_overdue_peering = false;
 };
 
 struct AccessKeySet {

@@ -210,6 +210,8 @@ struct CopyReply {
   RangeSet verified_sequences;
   // No write up to this sequence number has replaced or deleted a version in the reply.
   Sequence claimed_prefix_end = 0;
+  // The holder's estimate_replica_bytes(), or 0 from release 0.4.
+  uint64_t replica_bytes = 0;
 
   bool is_valid() const {
     return std::ranges::all_of(corrupt_objects, &ObjectInfo::exists, &StoredObject::info);

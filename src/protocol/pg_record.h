@@ -93,6 +93,10 @@ struct PgRecord {
   // it. At feature level 3, `purge_floor` rises no further. If that is already higher, it is from
   // an earlier release or a rebuild, and was never compared.
   Sequence compared_floor = 0;
+  // Feature level 5, after `reckon pg reset`. No object has a sequence number up to this one.
+  Sequence reset_floor = 0;
+  // The holders that a reset has given up. They keep their data, and never join the cluster again.
+  std::map<StoreId, NodeId> abandoned_stores;
 
   const Activation& get_latest_activation() const { return read_only ? *read_only : writable; }
   const Holder* find_holder(StoreId store_id) const;

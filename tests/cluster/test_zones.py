@@ -126,9 +126,30 @@ def test_pools_span_zones_by_default(zoned_cluster):
     assert 'pool "wide" and 2 more have too few pgs' in cluster.wait_until_healthy()["warnings"][0]
 
     cluster.run_cli("pool", "set", "zones", "--failure-domain=zone")
-    assert "cannot change" in get_error(cluster, "pool", "set", "racks", "--failure-domain=zone",
-                                        "--protected=on")
-    assert not any(pool["protected"] for pool in cluster.query_json("pool", "list"))
+    assert {pool["state"] for pool in cluster.query_json("pool", "list")} == {"active"}
+
+
+def test_pool_is_converted_to_zones_under_load(start_cluster):
+    cluster = start_cluster("--racks=6", node_count=12)
+    assert "with --zone" in get_error(cluster, "pool", "set", "default", "--failure-domain=zone",
+                                      "--protected=on")
+    assert not cluster.query_json("pool", "list")[0]["protected"]
+    for index in range(6):
+        cluster.run_launcher("add-node", "--rack", f"rack{index}", "--zone", f"zone{index % 3}")
+    for index in range(20):
+        cluster.put_object(f"key{index}", b"value")
+    load = Load(cluster, "--timeout=30s")
+    pool = cluster.query_json("pool", "set", "default", "--failure-domain=zone")
+    assert (pool["failure_domain"], pool["state"]) == ("zone", "converting")
+    assert any("is being converted" in text for text in cluster.query_json("status")["warnings"])
+    wait_until(lambda: cluster.query_json("pool", "list")[0]["state"] == "active", "the conversion")
+    assert load.stop_and_check()["error_count"] == 0
+    zones = get_zones(cluster)
+    for index in range(20):
+        node_ids = cluster.query_json("locate", f"default/key{index}")["replicas"]
+        assert len({zones[node_id] for node_id in node_ids}) == 3
+        assert cluster.get_object(f"key{index}") == b"value"
+    cluster.run_launcher("stop")
 
 
 def test_bucket_spans_zones(zoned_cluster):

@@ -1,5 +1,7 @@
 #include "monitor/admin/status_service.h"
 
+#include <bit>
+
 #include "map/placement.h"
 #include "map/placement_warnings.h"
 #include "map/slot_placer.h"
@@ -102,6 +104,31 @@ NodeUsage sum_usage(const ClusterMap& map, const FailureDetector& detector) {
   return total;
 }
 
+void add_recovery_progress(ClusterStatus& status, const ClusterMap& map,
+                           const FailureDetector& detector) {
+  constexpr std::chrono::duration<double> kMaxTime = 100 * 365 * 24h;
+  std::chrono::duration<double> max_time{};
+  for (const NodeInfo& node : map.get_nodes()) {
+    const FailureDetector::Heartbeat* const heartbeat = detector.find_heartbeat(node.id);
+    if (heartbeat == nullptr || !map.get_liveness(node.id).is_up) continue;
+    const auto [remaining_bytes, rate] = heartbeat->report.recovery;
+    if (remaining_bytes == 0) continue;
+    status.remaining_recovery_bytes += remaining_bytes;
+    max_time = std::max(
+        max_time, rate > 0 ? std::chrono::duration<double>(1s) * remaining_bytes / rate : kMaxTime);
+  }
+  if (max_time < kMaxTime) status.remaining_recovery_time = std::chrono::ceil<Duration>(max_time);
+}
+
+// The retained members serve reads, and the primary starts the pg when a write needs it.
+bool is_routine_failover(const ClusterMap& map, const FailureDetector& detector, PgId pg,
+                         const PgRecord& record) {
+  const std::vector<Member> members = get_members(map, compute_replica_set(map, pg));
+  const FailureDetector::Heartbeat* const primary = detector.find_heartbeat(members[0].node_id);
+  return primary != nullptr && !primary->report.has_overdue_peering && !record.read_only &&
+         std::ranges::find_first_of(members, record.writable.members) != members.end();
+}
+
 void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetector& detector) {
   DamageReport damage;
   for (const NodeInfo& node : map.get_nodes()) {
@@ -158,7 +185,7 @@ std::vector<std::string> list_slow_node_warnings(const ReplicatedState& state,
   return warnings;
 }
 
-// These leave the health ok, but do not end by themselves.
+// These leave the health ok, but last long.
 std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const ClusterMap& map) {
   std::set<NodeId> dead_nodes;
   for (const NodeInfo& node : map.get_nodes()) {
@@ -176,6 +203,15 @@ std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const
   }
   if (auto warning = describe_undersized_pools(map)) warnings.push_back(std::move(*warning));
   for (const PoolInfo& pool : map.get_pools()) {
+    if (const std::optional<DomainConversion>& conversion = pool.conversion) {
+      warnings.push_back(fmt::format(
+          "pool {:?} is being converted from failure domain {} to {}, in step {} of {}; that waits "
+          "while a node is full",
+          pool.name, format_failure_domain(conversion->former_domain),
+          format_failure_domain(pool.failure_domain),
+          DomainConversion::kSliceCount - std::popcount(conversion->pending_slices),
+          DomainConversion::kSliceCount));
+    }
     if (!pool.has_reached_quota) continue;
     warnings.push_back(fmt::format("pool {:?} has reached its quota and refuses puts", pool.name));
   }
@@ -232,6 +268,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
   if (!status.waiting_substitutes.empty()) {
     status.warnings.push_back(describe_waiting_substitutes(status.waiting_substitutes));
   }
+  add_recovery_progress(status, *map, liveness_.get_detector());
   add_damage(status, *map, liveness_.get_detector());
   for (const MonitorInfo& monitor : map->get_monitors()) {
     if (std::ranges::count(status.quorum, monitor.id) > 0) continue;
@@ -252,7 +289,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
   std::ranges::copy(list_placement_warnings(*map, Eligibility::UpAndIn),
                     std::back_inserter(status.warnings));
   std::ranges::copy(list_coding_warnings(*map), std::back_inserter(status.warnings));
-  if (status.pgs.get_unavailable_count() == 0) {
+  if (status.pgs.get_unavailable_count() == status.pgs.failover_count) {
     status.health = status.warnings.empty() ? Health::Ok : Health::Degraded;
   }
   std::ranges::copy(list_slow_node_warnings(context_.state, *map),
@@ -378,8 +415,12 @@ Task<PgSummary> StatusService::summarize_pgs(MapPointer map, ScanPriority priori
   PgSummary summary;
   const auto add_pg = [&](PgId pg, const PgRecord& record) {
     const ClusterMap& current_map = *context_.state.get_map();
+    const uint64_t peering_count = summary.get_count(PgState::Peering);
     add_pg_to_summary(summary, current_map, pg, record, observe_pg(current_map, pg, record),
                       context_.state.get_slot_tables().find_table(pg));
+    summary.failover_count +=
+        summary.get_count(PgState::Peering) > peering_count &&
+        is_routine_failover(current_map, liveness_.get_detector(), pg, record);
     add_waiting_substitutes(waiting_substitutes, current_map, liveness_.get_detector(), pg, record);
   };
   co_await context_.scan_pg_records(map, add_pg, priority);

@@ -19,7 +19,10 @@ bool can_return(const ReplicatedState& state, NodeId id, Epoch heartbeat_epoch) 
   const NodeRecord& record = state.get_node_record(id);
   if (record.is_stopped) return false;
   const ClusterMap& map = *state.get_map();
-  if (map.get_liveness(id).is_lost) return heartbeat_epoch == map.get_epoch();
+  if (map.get_liveness(id).is_lost) {
+    return heartbeat_epoch == map.get_epoch() &&
+           !state.get_pg_records().find_abandoning_pg(map.find_node(id)->store_id);
+  }
   return !record.last_down_event || heartbeat_epoch >= record.last_down_event->epoch;
 }
 

@@ -163,6 +163,14 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
     return make_error(ErrorCode::InvalidArgument, "key {:?} was revoked", request.key_name);
   }
 
+  if (const auto pg = context_.state.get_pg_records().find_abandoning_pg(node.store_id)) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "the directory of node {} has objects of pg {} from before `reckon pg reset`, "
+        "and is unchanged; move it aside and start the node on an empty one",
+        node.id, *pg);
+  }
+
   if (const NodeInfo* const known_node = draft.get_map().find_node(node.id)) {
     if (!liveness.is_lost) RECKON_RETURN_IF_ERROR(check_same_server(*known_node, node));
     node.weight = known_node->weight;

@@ -95,7 +95,7 @@ Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
 
 Result<PoolInfo> update_pool(StateDraft& draft, const MonitorOptions& options,
                              const UpdatePoolRequest& request) {
-  MapEditor& map = draft.edit_map();
+  MapEditor map = draft.get_map();
   Result<PoolInfo> pool = map.get_pool(request.pool);
   RECKON_RETURN_IF_ERROR(pool);
   RECKON_RETURN_IF_ERROR(check_active(draft, *pool));
@@ -105,8 +105,12 @@ Result<PoolInfo> update_pool(StateDraft& draft, const MonitorOptions& options,
     if (*quota_bytes == 0 || *quota_bytes > pool->quota_bytes) pool->has_reached_quota = false;
     pool->quota_bytes = *quota_bytes;
   }
+  if (request.failure_domain) {
+    RECKON_RETURN_IF_ERROR(change_failure_domain(map, *pool, *request.failure_domain));
+  }
   RECKON_RETURN_IF_ERROR(set_coding(options, draft, *pool, request.coding));
   RECKON_RETURN_IF_ERROR(map.update_pool(*pool));
+  draft.edit_map() = std::move(map);
   return pool;
 }
 
@@ -143,10 +147,14 @@ Task<Result<PoolInfo>> PoolAdminService::handle_request(UpdatePoolRequest reques
   }
   co_return co_await commit_pool_edit(
       changes_, request.origin,
-      fmt::format("set pool {}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
-                  describe_setting("protected", request.is_protected),
-                  describe_setting("quota_bytes", request.quota_bytes),
-                  describe_coding(request.coding)),
+      fmt::format(
+          "set pool {}{}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
+          describe_setting("protected", request.is_protected),
+          describe_setting("quota_bytes", request.quota_bytes),
+          request.failure_domain
+              ? fmt::format(" failure_domain={}", format_failure_domain(*request.failure_domain))
+              : "",
+          describe_coding(request.coding)),
       [&](StateDraft& draft) { return update_pool(draft, context_.options, request); });
 }
 

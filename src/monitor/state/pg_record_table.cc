@@ -5,6 +5,7 @@
 
 #include "common/stored_value.h"
 #include "map/placement.h"
+#include "monitor/state/pg_reset.h"
 
 namespace reckon {
 namespace {
@@ -75,7 +76,9 @@ Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_recor
     for (const std::string& encoding : encodings) {
       Result<PgRecord> record = decode_stored<PgRecord>(Bytes::copy_from(encoding));
       RECKON_RETURN_IF_ERROR(record);
-      table.records_[pool].push_back(std::move(*record));
+      std::vector<PgRecord>& records = table.records_[pool];
+      records.push_back(std::move(*record));
+      table.index_abandoned_stores({pool, static_cast<uint32_t>(records.size() - 1)});
     }
   }
   table.encoded_records_ = std::move(encoded_records);
@@ -86,6 +89,7 @@ void PgRecordTable::update_pools(const ClusterMap& map) {
   const auto is_deleted = [&](const auto& entry) { return !map.find_pool(entry.first); };
   std::erase_if(records_, is_deleted);
   std::erase_if(encoded_records_, is_deleted);
+  for (auto& [store_id, pgs] : abandoning_pgs_) std::erase_if(pgs, is_deleted);
   for (const PoolInfo& pool : map.get_pools()) {
     records_[pool.id].resize(get_pg_count(pool));
     encoded_records_[pool.id].resize(get_pg_count(pool),
@@ -144,9 +148,30 @@ void PgRecordTable::raise_purge_floor(const PurgeFloorChange& change) {
   encode_record(change.pg);
 }
 
+void PgRecordTable::reset_pg(PgId pg, const ClusterMap& map) {
+  const PgRecord* const record = find_record(pg);
+  if (record == nullptr || !check_can_reset_pg(map, pg, *record)) return;
+  reset_pg_record(records_[pg.pool][pg.index]);
+  encode_record(pg);
+  index_abandoned_stores(pg);
+}
+
+std::optional<PgId> PgRecordTable::find_abandoning_pg(StoreId store_id) const {
+  const auto entry = abandoning_pgs_.find(store_id);
+  if (entry == abandoning_pgs_.end() || entry->second.empty()) return std::nullopt;
+  return entry->second.begin()->second;
+}
+
+void PgRecordTable::index_abandoned_stores(PgId pg) {
+  for (const auto& [store_id, node_id] : find_record(pg)->abandoned_stores) {
+    abandoning_pgs_[store_id][pg.pool] = pg;
+  }
+}
+
 void PgRecordTable::set_record(PgId pg, PgRecord record) {
   records_[pg.pool][pg.index] = std::move(record);
   encode_record(pg);
+  index_abandoned_stores(pg);
 }
 
 void PgRecordTable::restore_purge_floors(FeatureLevel level) {

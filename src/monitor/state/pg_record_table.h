@@ -42,6 +42,10 @@ class PgRecordTable {
   void activate_pg(const ActivatePgRequest& request, const ClusterMap& map);
   void update_holder(const UpdateHolderRequest& request);
   void raise_purge_floor(const PurgeFloorChange& change);
+  void reset_pg(PgId pg, const ClusterMap& map);
+
+  // Returns a pg whose PgRecord::abandoned_stores has `store_id`.
+  std::optional<PgId> find_abandoning_pg(StoreId store_id) const;
 
   // Requires a known pg.
   void set_record(PgId pg, PgRecord record);
@@ -55,11 +59,14 @@ class PgRecordTable {
  private:
   void change_all_records(const std::function<void(PgRecord&)>& change_record);
   void encode_record(PgId pg);
+  void index_abandoned_stores(PgId pg);
 
   Records records_;
   // Updated with each change, while the record is in the CPU cache, so that a snapshot does not
   // hold the event loop to encode them all (journal/monitor-load.md).
   EncodedRecords encoded_records_;
+  // For each abandoned store, one such pg of each pool.
+  std::map<StoreId, std::map<PoolId, PgId>> abandoning_pgs_;
 };
 
 // Returns the highest purge floor that the holders and the compared floor allow. It never falls

@@ -82,9 +82,12 @@ Result<void> ReplicatedState::apply_change(const StateChange& change) {
     entry.epoch = change.map_delta ? change.map_delta->stamp.epoch : get_map()->get_epoch();
     change_log_.append_change(std::move(entry));
   }
-  if (!change.map_delta) return {};
+  if (change.map_delta) RECKON_RETURN_IF_ERROR(apply_map_delta(*change.map_delta));
+  for (const PgId pg : change.reset_pgs) pg_records_.reset_pg(pg, *get_map());
+  return {};
+}
 
-  const MapDelta& delta = *change.map_delta;
+Result<void> ReplicatedState::apply_map_delta(const MapDelta& delta) {
   const uint32_t reporter_count = get_map() ? count_required_reporters(*get_map()) : 0;
   RECKON_RETURN_IF_ERROR(history_.append_delta(delta));
   archive_.append_delta(delta);

@@ -93,6 +93,8 @@ struct StateChange {
   std::optional<ClusterRecord> cluster_record;
   // Applying them assigns their numbers and epochs.
   std::vector<AdminChange> admin_changes;
+  // Feature level 5. Each is reset only if its holders are still lost after `map_delta`.
+  std::set<PgId> reset_pgs;
 };
 
 // Feature level 4. Samples of the pools with a quota, by pool and pg index. See QuotaEnforcer.
@@ -139,6 +141,7 @@ class ReplicatedState {
 
  private:
   Result<void> apply_change(const StateChange& change);
+  Result<void> apply_map_delta(const MapDelta& delta);
   void apply_usage_samples(const PgUsageTable& samples);
 
   MapHistoryOptions history_options_;

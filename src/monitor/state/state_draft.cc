@@ -48,6 +48,7 @@ void StateDraft::set_liveness(NodeId id, NodeLiveness liveness) {
 }
 
 void StateDraft::mark_node_up(NodeId id) {
+  if (base_.get_pg_records().find_abandoning_pg(map_.find_node(id)->store_id)) return;
   if (!map_.get_liveness(id).is_up) {
     edit_node_record(id).unconfirmed_up_epoch = Epoch{base_.get_map()->get_epoch().value + 1};
   }

@@ -20,6 +20,8 @@ class StateDraft {
   BucketSettings& edit_bucket(PoolId pool);
 
   void add_change(AdminChange change) { change_.admin_changes.push_back(std::move(change)); }
+  // Requires a call of add_change() too.
+  void reset_pgs(const std::set<PgId>& pgs) { change_.reset_pgs.insert(pgs.begin(), pgs.end()); }
   // Returns whether add_change() was called with `id`.
   bool has_new_change(ChangeId id) const;
 
@@ -28,7 +30,7 @@ class StateDraft {
 
   // These require a node that is in the map.
   void set_liveness(NodeId id, NodeLiveness liveness);
-  // Also marks the node in, unless it is drained.
+  // Also marks the node in, unless it is drained. Has no effect on an abandoned store.
   void mark_node_up(NodeId id);
   void mark_node_down(NodeId id, DownReason reason);
   void mark_node_out(NodeId id);

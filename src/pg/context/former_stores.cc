@@ -27,6 +27,9 @@ Task<bool> check_former_shards(const PgContext& context, PgId pg, const PgRecord
 
 bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record,
                                  const Member& self) {
+  for (const auto& [store_id, node_id] : record.abandoned_stores) {
+    if (node_id == self.node_id) return false;
+  }
   // A rebuilt record has no holder for a store that was in the quarantine.
   const bool is_rebuilt = get_rebuild_number(map.get_epoch()) > 0;
   if (!is_rebuilt && std::ranges::count(record.holders, self.node_id, &Holder::node_id) == 0) {

@@ -29,8 +29,9 @@ class NodeServices {
   virtual std::optional<ExpiryClockReading> get_expiry_clock() const = 0;
 
   // Waits, for a bounded time, until the node has applied `stamp.epoch`, which `peer` has. Returns
-  // whether it has. Does not suspend if the node's map is already as new.
-  virtual Task<bool> wait_for_map(MapStamp stamp, NodeId peer) = 0;
+  // whether it has. Does not suspend if the node's map is already as new and saved. Only with
+  // `is_for_stage` does it wait for a stalled disk.
+  virtual Task<bool> wait_for_map(MapStamp stamp, NodeId peer, bool is_for_stage) = 0;
 
   // Each sends the request to the monitor leader, following redirections, for a bounded time.
   virtual Task<Result<PgRecord>> read_pg_record(ReadPgRecordRequest request) = 0;

@@ -4,18 +4,27 @@ namespace reckon {
 namespace {
 
 constexpr Duration kMaxPause = 500ms;
+// The reported rate covers between half of this and all of it.
+constexpr Duration kRatePeriod = 20s;
+// A page after a longer gap starts a new measurement of the rate.
+constexpr Duration kMaxPageGap = 2s;
 // How long a page may wait for the others.
 constexpr Duration kPageQueueDelay = 500ms;
 
 }  // namespace
 
-RecoveryThrottle::Permit::Permit(RecoveryThrottle& throttle, size_t copy_count)
-    : throttle_(throttle), position_(throttle.queue_.emplace(copy_count, grant_)) {
+RecoveryThrottle::Permit::Permit(RecoveryThrottle& throttle, size_t copy_count,
+                                 uint64_t remaining_bytes)
+    : throttle_(throttle),
+      remaining_bytes_(remaining_bytes),
+      position_(throttle.queue_.emplace(copy_count, grant_)) {
+  throttle_.remaining_bytes_ += remaining_bytes_;
   throttle_.pacer_.set_working(true, throttle_.scheduler_.get_time());
   throttle_.schedule_grants();
 }
 
 RecoveryThrottle::Permit::~Permit() {
+  throttle_.remaining_bytes_ -= remaining_bytes_;
   if (grant_.is_ready()) {
     throttle_.release_permit();
   } else {
@@ -43,6 +52,16 @@ size_t RecoveryThrottle::get_max_page_bytes() const {
 }
 
 void RecoveryThrottle::record_page(uint64_t page_bytes, size_t page_count, Duration duration) {
+  const MonotonicTime now = scheduler_.get_time();
+  if (std::exchange(last_page_time_, now) < now - duration - kMaxPageGap) {
+    rate_start_time_ = now - duration;
+    recent_bytes_ = 0;
+  } else if (now - rate_start_time_ > kRatePeriod) {
+    rate_start_time_ += (now - rate_start_time_) / 2;
+    recent_bytes_ /= 2;
+  }
+  recent_bytes_ += page_bytes;
+
   min_page_duration_ = std::min(min_page_duration_, duration);
   // The count at which a page takes the target time, if the link's rate limits them.
   const double target_count = static_cast<double>(std::max(page_count, granted_count_)) *
@@ -55,6 +74,12 @@ void RecoveryThrottle::record_page(uint64_t page_bytes, size_t page_count, Durat
       std::max(kMinPermitCount, std::min({permit_limit_ + increase, target_count,
                                           static_cast<double>(options_.recovery_concurrency)}));
   schedule_grants();
+}
+
+RecoveryProgress RecoveryThrottle::get_progress() const {
+  if (remaining_bytes_ == 0) return {};
+  const Duration duration = std::max<Duration>(scheduler_.get_time() - rate_start_time_, 1ms);
+  return {remaining_bytes_, static_cast<uint64_t>(recent_bytes_ * (1.0s / duration))};
 }
 
 void RecoveryThrottle::release_permit() {

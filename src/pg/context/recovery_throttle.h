@@ -5,6 +5,7 @@
 
 #include "pg/context/background_pacer.h"
 #include "pg/context/pg_options.h"
+#include "protocol/monitor_messages.h"
 #include "runtime/task.h"
 
 namespace reckon {
@@ -21,7 +22,8 @@ class RecoveryThrottle {
   class Permit {
    public:
     // Permits are granted by ascending `copy_count`, then in order of creation.
-    Permit(RecoveryThrottle& throttle, size_t copy_count);
+    // `remaining_bytes` is what the owner has yet to copy, for get_progress().
+    Permit(RecoveryThrottle& throttle, size_t copy_count, uint64_t remaining_bytes = 0);
     Permit(const Permit&) = delete;
     Permit& operator=(const Permit&) = delete;
     ~Permit();
@@ -30,6 +32,7 @@ class RecoveryThrottle {
 
    private:
     RecoveryThrottle& throttle_;
+    uint64_t remaining_bytes_;
     Future<> grant_;
     std::multimap<size_t, Future<>>::iterator position_;
   };
@@ -54,6 +57,14 @@ class RecoveryThrottle {
   // Large appends wait behind the pages in flight, so those must not take long.
   void record_page(uint64_t page_bytes, size_t page_count, Duration duration);
 
+  RecoveryProgress get_progress() const;
+
+  // Admits one page at a time from a holder that is down. It lives as long as the throttle.
+  SendWindow& get_fallback_window(NodeId holder) {
+    return fallback_windows_.try_emplace(holder, scheduler_, SendWindowOptions{.initial_limit = 1})
+        .first->second;
+  }
+
  private:
   static constexpr double kMinPermitCount = 2;
 
@@ -68,7 +79,15 @@ class RecoveryThrottle {
   double permit_limit_ = 2 * kMinPermitCount;
   Duration min_page_duration_ = Duration::max();
   std::multimap<size_t, Future<>> queue_;
+  // They get no samples, so their limits are constant.
+  std::map<NodeId, SendWindow> fallback_windows_;
   BackgroundPacer pacer_;
+  // Summed over the permits.
+  uint64_t remaining_bytes_ = 0;
+  // The bytes of the pages since `rate_start_time_`.
+  uint64_t recent_bytes_ = 0;
+  MonotonicTime rate_start_time_;
+  MonotonicTime last_page_time_ = MonotonicTime::min();
   MonotonicTime last_grant_time_;
   // Until then, only data with at most one copy gets a permit.
   MonotonicTime pause_end_time_ = MonotonicTime::min();

@@ -8,9 +8,13 @@ namespace reckon {
 
 void Replica::apply_record(const PgRecord& record) {
   if (record.version <= record_.version || record.writable.id < get_state().activation) return;
+  // Such a store may have the only copy of objects that the operator has given up.
+  if (record.abandoned_stores.contains(store_.get_store_id())) return;
   record_ = record;
   resolve_pending_entries();
   apply_purge_floor();
+  // The purge floor has emptied a store that had a version in this range.
+  if (record.reset_floor > 0) store_.add_claim(pg_, {0, record.reset_floor});
   record_commit_time();
 }
 

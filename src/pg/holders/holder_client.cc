@@ -66,8 +66,10 @@ std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view,
 }
 
 Task<std::optional<NodeId>> find_running_down_holder(PgContext& context, PgView view,
-                                                     RangeSet needed) {
-  const std::vector<NodeId> node_ids = list_needed_down_holders(context, view, needed);
+                                                     RangeSet needed,
+                                                     std::set<NodeId> excluded_ids) {
+  std::vector<NodeId> node_ids = list_needed_down_holders(context, view, needed);
+  std::erase_if(node_ids, [&](NodeId id) { return excluded_ids.contains(id); });
   if (node_ids.empty()) co_return std::nullopt;
   std::optional<NodeId> running_id;
   size_t pending_count = node_ids.size();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 // Access to the ranges of a pg that this store lacks, through the stores that hold them.
 
 #include "pg/context/pg_context.h"
@@ -17,9 +19,11 @@ std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const R
 // which no holder that is up has. A node that is down for a stalled disk still serves reads.
 std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view,
                                       const RangeSet& needed);
-// Returns the first of those holders that are down to answer a ping, if any does.
+// Returns the first of those holders that are down to answer a ping, if any does. Asks none of
+// `excluded_ids`.
 Task<std::optional<NodeId>> find_running_down_holder(PgContext& context, PgView view,
-                                                     RangeSet needed);
+                                                     RangeSet needed,
+                                                     std::set<NodeId> excluded_ids);
 
 // Returns a committed version of `key` that is the latest as of `view.committed`, or later. Asks
 // other holders about each range above the local version that this store lacks, and for the local

@@ -1,6 +1,7 @@
 #include "pg/holders/holder_service.h"
 
 #include "common/event_counter.h"
+#include "pg/holders/replica_size.h"
 
 namespace reckon {
 namespace {
@@ -115,7 +116,8 @@ Task<Result<CopyReply>> serve_holder_request(PgContext& context, CopyRequest req
                   .committed = state.committed,
                   .purge_floor = state.purge_floor,
                   .verified_sequences = std::move(verified_sequences),
-                  .claimed_prefix_end = claimed_prefix_end};
+                  .claimed_prefix_end = claimed_prefix_end,
+                  .replica_bytes = estimate_replica_bytes(context.store, pg)};
   size_t reply_bytes = 0;
   for (const PageRead& read : reads) {
     Result<StoredObject> object = co_await read.object;

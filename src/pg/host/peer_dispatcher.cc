@@ -108,7 +108,8 @@ void PeerDispatcher::register_peering_handler() {
 
 template <typename Request>
 Task<Result<void>> PeerDispatcher::prepare_peering_request(const Request& request) {
-  if (!co_await context_.services.wait_for_map(request.map_stamp, request.sender)) {
+  if (!co_await context_.services.wait_for_map(request.map_stamp, request.sender,
+                                               std::is_same_v<Request, StageRequest>)) {
     co_return make_error(ErrorCode::Unavailable, "node {} has not reached epoch {}",
                          context_.self.node_id, request.map_stamp.epoch);
   }

@@ -284,6 +284,11 @@ std::vector<PgId> PgHost::list_peering_pgs() const {
   return first_ids;
 }
 
+bool PgHost::has_overdue_peering(std::span<const PgId> peering_pgs) const {
+  return std::ranges::any_of(peering_pgs,
+                             [this](PgId id) { return pgs_.find_pg(id)->is_peering_overdue(); });
+}
+
 bool PgHost::is_primary(PgId id) const {
   const Pg* const pg = pgs_.find_pg(id);
   return pg != nullptr && pg->is_primary();

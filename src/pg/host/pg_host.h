@@ -56,6 +56,8 @@ class PgHost {
 
   // Returns NodeReport::peering_pgs.
   std::vector<PgId> list_peering_pgs() const;
+  // Returns NodeReport::has_overdue_peering.
+  bool has_overdue_peering(std::span<const PgId> peering_pgs) const;
   size_t count_peering_pgs() const { return pgs_.get_roles().peering_pgs.size(); }
   // Returns the number of pgs whose replica set contains this node.
   size_t count_assigned_pgs() const { return pgs_.get_roles().member_count; }

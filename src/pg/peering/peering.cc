@@ -283,7 +283,11 @@ void Peering::ping_new_members(const std::set<NodeId>& former_ids) {
 StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies,
                                  bool lacks_space) {
   StageRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
-  if (!seal_replies.empty()) {
+  if (record.writable.members.empty() && record.reset_floor > 0) {
+    // The first activation after a reset, which has no request row to fetch.
+    request.committed = record.reset_floor;
+    request.request_rows.emplace();
+  } else if (!seal_replies.empty()) {
     request.committed =
         std::ranges::max_element(seal_replies, {}, &SealReply::committed)->committed;
     SealReply& longest = *std::ranges::max_element(seal_replies, {}, &SealReply::get_end);

@@ -88,7 +88,17 @@ bool Pg::should_peer_eagerly() {
 
 void Pg::set_urgent() {
   if (is_suspended_ && !peering_.is_urgent()) roles_.suspended_pgs.push_front(id_);
+  if (!peering_.is_urgent()) urgency_time_ = context_.scheduler.get_time();
   peering_.set_urgent(true);
+}
+
+bool Pg::is_peering_overdue() const {
+  const PgOptions& options = context_.options;
+  const MonotonicTime deadline =
+      peering_.is_urgent()
+          ? urgency_time_ + options.peering_timeout
+          : last_change_time_ + 2 * options.max_idle_peering_delay + options.peering_timeout;
+  return context_.scheduler.get_time() > deadline;
 }
 
 void Pg::expedite_peering() {
@@ -112,7 +122,7 @@ tl::unexpected<Error> Pg::make_peering_error() const {
     const bool has_code = context_.map->get_feature_level() >= kRelease05FeatureLevel;
     return make_error(has_code ? ErrorCode::PgLost : ErrorCode::Unavailable,
                       "pg {} is lost: the disks of all its members were given up or replaced; see "
-                      "`reckon status`",
+                      "`reckon status` and `reckon pg reset --help`",
                       id_);
   }
   return make_error(ErrorCode::Unavailable, "pg {} is peering; see `reckon status`", id_);

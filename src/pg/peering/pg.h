@@ -38,6 +38,8 @@ class Pg {
   bool defers_listing() const {
     return is_joining() && is_primary() && peering_.may_delay_attempt();
   }
+  // Requires that the pg is not active. Returns whether a routine failover would have ended.
+  bool is_peering_overdue() const;
   tl::unexpected<Error> make_peering_error() const;
 
   // Ends any activation, and suspends the pg. `members` is the replica set of `epoch`, which may be
@@ -77,6 +79,8 @@ class Pg {
   Peering peering_;
   bool is_suspended_ = false;
   MonotonicTime last_change_time_;
+  // When the peering last became urgent.
+  MonotonicTime urgency_time_;
   // From `last_change_time_` to the next SealedNotice of a member that is not active.
   Duration notice_delay_{};
   std::vector<Callback<Result<void>>> waiters_;

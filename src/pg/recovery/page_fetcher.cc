@@ -91,8 +91,10 @@ Task<Result<FetchedPage>> check_page(ActivationContext& context, NodeId first_ho
 
 }  // namespace
 
-Task<std::optional<NodeId>> find_fallback_holder(ActivationContext& context, SequenceRange gap) {
-  return find_running_down_holder(context.node, context.get_view(), get_newest_sequence(gap));
+Task<std::optional<NodeId>> find_fallback_holder(ActivationContext& context, SequenceRange gap,
+                                                 std::set<NodeId> excluded_ids) {
+  return find_running_down_holder(context.node, context.get_view(), get_newest_sequence(gap),
+                                  std::move(excluded_ids));
 }
 
 Task<Result<FetchedPage>> fetch_page(ActivationContext& context, SequenceRange gap,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 // Fetches the pages that recovery copies. If a second holder is up, it lists the versions of each
 // page from its own index, so that a row that is wrong in one store is not wrong in its copies.
 
@@ -15,7 +17,8 @@ struct FetchedPage {
 };
 
 // Returns a node that is down but running, if no holder that is up has the newest part of `gap`.
-Task<std::optional<NodeId>> find_fallback_holder(ActivationContext& context, SequenceRange gap);
+Task<std::optional<NodeId>> find_fallback_holder(ActivationContext& context, SequenceRange gap,
+                                                 std::set<NodeId> excluded_ids);
 
 // Returns the newest part of `gap`, and commits the pending entries that replaced the versions that
 // it omits. Fails with Sealed if a holder knows a later activation. It asks `fallback_holder` last.

@@ -5,6 +5,7 @@
 #include "common/event_counter.h"
 #include "pg/holders/copy_count.h"
 #include "pg/holders/holder_client.h"
+#include "pg/holders/replica_size.h"
 #include "pg/recovery/one_sided_versions.h"
 #include "protocol/holder_release.h"
 #include "runtime/backoff.h"
@@ -132,12 +133,14 @@ Task<void> Recovery::run_recovery() {
 
 Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
   // Before the permit, so that the timeouts of dead nodes delay no other pg's copies.
-  plan.fallback_holder = co_await find_fallback_holder(context_, plan.gap);
-  SendPermit fallback_permit;
-  if (plan.fallback_holder) {
-    co_await fallback_permit.acquire(node_.fallback_copy_window, node_.scheduler.get_time());
-  }
-  const RecoveryThrottle::Permit permit(node_.recovery_throttle, plan.copy_count);
+  plan.fallback_holder =
+      co_await find_fallback_holder(context_, plan.gap, failed_fallback_holders_);
+  if (plan.fallback_holder) co_return co_await copy_fallback_page(plan);
+  failed_fallback_holders_.clear();
+  const uint64_t remaining_bytes = estimator_.estimate_remaining_bytes(
+      context_.replica.get_state().claims.get_missing({0, context_.activation.start_after}),
+      estimate_replica_bytes(node_.store, context_.get_pg()));
+  const RecoveryThrottle::Permit permit(node_.recovery_throttle, plan.copy_count, remaining_bytes);
   co_await permit.wait_for_grant();
 
   // While few pgs are copying, each uses the spare permits for larger pages, and to fetch one page
@@ -156,6 +159,19 @@ Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
   co_return {};
 }
 
+// The holder's disk may hang for reads too, so the page takes no permit from other holders' pages.
+Task<Result<void>> Recovery::copy_fallback_page(CopyPlan plan) {
+  const NodeId holder = *plan.fallback_holder;
+  SendPermit permit;
+  co_await permit.acquire(node_.recovery_throttle.get_fallback_window(holder),
+                          node_.scheduler.get_time());
+  const Result<void> result = co_await copy_page(plan, node_.options.idle_copy_page_bytes);
+  if (!result) failed_fallback_holders_.insert(holder);
+  RECKON_CO_RETURN_IF_ERROR(result);
+  co_await node_.sync_store();
+  co_return {};
+}
+
 Task<Result<void>> Recovery::copy_page(CopyPlan plan, uint32_t max_bytes) {
   if (plan.mode == CopyMode::ClaimRange) {
     // A page is stored whole, and its index rows can take several times its size.
@@ -167,7 +183,10 @@ Task<Result<void>> Recovery::copy_page(CopyPlan plan, uint32_t max_bytes) {
   Result<FetchedPage> fetched =
       co_await fetch_page(context_, plan.gap, max_bytes, plan.fallback_holder);
   RECKON_CO_RETURN_IF_ERROR(fetched);
-  node_.recovery_throttle.record_page(get_encoded_size(fetched->page), page_count,
+  const size_t page_bytes = get_encoded_size(fetched->page);
+  estimator_.record_page({fetched->page.after, plan.gap.through}, page_bytes,
+                         fetched->page.replica_bytes);
+  node_.recovery_throttle.record_page(page_bytes, page_count,
                                       node_.scheduler.get_time() - start_time);
   co_await fetch_intact_copies(fetched->page);
   if (plan.mode == CopyMode::ClaimRange && !fetched->one_sided_sequences.is_empty()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pg/recovery/copy_estimator.h"
 #include "pg/recovery/copy_page_sizer.h"
 #include "pg/recovery/page_fetcher.h"
 
@@ -54,6 +55,7 @@ class Recovery {
 
   Task<void> run_recovery();
   Task<Result<void>> copy_throttled_page(CopyPlan plan);
+  Task<Result<void>> copy_fallback_page(CopyPlan plan);
   Task<Result<void>> copy_page(CopyPlan plan, uint32_t max_bytes);
   Task<Result<void>> dispute_one_sided_versions(const FetchedPage& fetched);
   Task<void> fetch_intact_copies(CopyReply& page);
@@ -75,7 +77,10 @@ class Recovery {
   MonotonicTime next_purge_report_time_;
   // Of the last page, if that was left to be written while the next one is fetched.
   std::optional<Future<>> pending_sync_;
+  // These are tried again once no other holder that is down answers.
+  std::set<NodeId> failed_fallback_holders_;
   CopyPageSizer page_sizer_;
+  CopyEstimator estimator_;
   TaskScope tasks_;
 };
 

@@ -48,6 +48,16 @@ Task<bool> try_deletions(FaultContext& context, PoolInfo pool) {
   }
 }
 
+// The monitors refuse some of these.
+Task<void> change_failure_domain(FaultContext& context) {
+  const UpdatePoolRequest request{
+      .pool = PoolId{1},
+      .failure_domain = context.random.draw_element(
+          {FailureDomain::Host, FailureDomain::Rack, FailureDomain::Zone})};
+  spdlog::info("set failure domain {}", format_failure_domain(*request.failure_domain));
+  co_await context.cluster.call_admin(request);
+}
+
 }  // namespace
 
 Task<void> cycle_pool(FaultContext& context) {
@@ -79,6 +89,8 @@ Task<void> cycle_pool(FaultContext& context) {
   context.is_cycling_pool = false;
 }
 
-std::vector<Fault> list_pool_changes() { return {{"temporary_pool", cycle_pool}}; }
+std::vector<Fault> list_pool_changes() {
+  return {{"temporary_pool", cycle_pool}, {"failure_domain_change", change_failure_domain}};
+}
 
 }  // namespace reckon::simulation

@@ -100,8 +100,8 @@ void CheckedCluster::check_survival_of_maximum_loss() {
   wait_until(check_shard_convergence);
   ReplicaSet lost_nodes = get_replica_set(pg);
   lost_nodes.erase(lost_nodes.begin() + get_random().draw_integer(0, replica_count - 1));
-  if (get_options().pool.failure_domain == FailureDomain::Zone && !lost_nodes.empty() &&
-      count_domains(*this, &NodeOptions::zone) >= replica_count) {
+  if (get_latest_map()->find_pool(pg.pool)->failure_domain == FailureDomain::Zone &&
+      !lost_nodes.empty() && count_domains(*this, &NodeOptions::zone) >= replica_count) {
     if (get_options().pool.coding) lost_nodes.resize(1);
     const std::string& zone = get_node(lost_nodes.front()).get_options().zone;
     for (SimulatedNode& node : get_nodes()) {

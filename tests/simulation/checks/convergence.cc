@@ -105,6 +105,9 @@ Result<void> check_convergence(SimulatedCluster& cluster) {
   const MapPointer map = cluster.get_latest_map();
   if (!map) return make_error(kPending, "no monitor has a map");
   RECKON_RETURN_IF_ERROR(check_servers(cluster, *map));
+  for (const PoolInfo& pool : map->get_pools()) {
+    if (pool.conversion) return make_error(kPending, "pool {} is being converted", pool.id);
+  }
   const std::vector<PgId> pgs = list_all_pgs(*map);
   for (const PgId pg : pgs) RECKON_RETURN_IF_ERROR(check_pg_placement(cluster, *map, pg));
   for (const SimulatedNode& node : cluster.get_nodes()) {

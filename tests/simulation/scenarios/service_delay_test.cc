@@ -9,7 +9,6 @@
 #include "simulation/checks/call_observer.h"
 #include "simulation/checks/checked_cluster.h"
 #include "simulation/scenarios/frame_holds.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -875,7 +874,22 @@ TEST_F(ServiceDelay, ReadableStalledDiskIsCopiedBesideTwoThatHang) {
   ASSERT_LE(finish_puts(), 10'000);
   cluster->run_for(30s);
   const Sequence copied_end = get_member(0).get_store()->get_replica(pg).claims.get_prefix_end();
-  expect_known_bug("SVC-33", [&] { EXPECT_GT(copied_end, 0); });
+  EXPECT_GT(copied_end, 0);
+}
+
+// SVC-34. Each node starts a write of its map file, and that one stalls too.
+TEST_F(ServiceDelay, StalledMembersAnswerASealAfterAChangeOfThePools) {
+  options.node_count = options.rack_count = 6;
+  start_cluster();
+  write_request_rows(1);
+  cluster->run_for(1s);
+  for (size_t rank = 0; rank < 3; ++rank) {
+    SimulatedDiskOptions& disk = get_member(rank).get_disk().get_options();
+    disk.min_latency = disk.max_latency = 600s;
+  }
+  ASSERT_TRUE(cluster->wait_for(cluster->call_admin(CreatePoolRequest{"other", /*pg_count=*/1})));
+  start_put(*client, "key");
+  EXPECT_LT(finish_puts(), 5000);
 }
 
 // Each of the two disks has the only copy of its pgs.
@@ -902,18 +916,10 @@ TEST_F(ServiceDelay, ReadableStalledDiskIsCopiedWhileTheDiskOfOtherPgsHangs) {
   holds.release_frames(readable_copies);
   cluster->run_for(26s);
   for (const NodeId id : ids) ASSERT_FALSE(cluster->get_latest_map()->get_liveness(id).is_up);
-  const auto count_uncopied_pgs = [&] {
-    return std::ranges::count_if(readable_pgs, [&](PgId pg) {
-      SimulatedNode& node = cluster->get_node(cluster->get_replica_set(pg)[0]);
-      return node.get_store()->get_replica(pg).claims.get_prefix_end() == 0;
-    });
-  };
-  const auto uncopied_count = count_uncopied_pgs();
-  expect_known_bug("SVC-33", [&] { EXPECT_EQ(uncopied_count, 0); });
-  // The copies finish once the other disk serves reads, although the syncs of both still stall.
-  holds.stop_all_holds();
-  cluster->run_for(10s);
-  EXPECT_EQ(count_uncopied_pgs(), 0) << "of " << uncopied_count;
+  for (const PgId pg : readable_pgs) {
+    SimulatedNode& node = cluster->get_node(cluster->get_replica_set(pg)[0]);
+    EXPECT_GT(node.get_store()->get_replica(pg).claims.get_prefix_end(), 0);
+  }
 }
 
 // Those nodes answer pings, but no copy request.

@@ -120,6 +120,7 @@ class ListingInAZoneFailure : public ZoneFailure {
     EXPECT_EQ(get_event_counts()["pg_request_waited_for_peering"], wait_count);
     const ClusterStatus status = cluster.wait_for(cluster.call_admin(GetStatusRequest{})).value();
     EXPECT_GT(status.pgs.get_count(PgState::Peering), kPgCount / 3);
+    EXPECT_EQ(status.health, Health::Degraded);
   }
 };
 
@@ -132,6 +133,64 @@ TEST_F(ListingInAZoneFailure, MakesNoPeeringUrgent) {
   for (SimulatedNode* const node : zone_nodes) node->start();
   expect_listing_without_peering(24);
   cluster.check_final_state();
+}
+
+class ZoneConversion : public ZoneFailure {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = ZoneFailure::make_options();
+    options.pool.failure_domain = FailureDomain::Rack;
+    return options;
+  }
+
+  ZoneConversion() : ZoneFailure(make_options()) {}
+
+  Result<PoolInfo> set_failure_domain(FailureDomain domain) {
+    return cluster.wait_for(
+        cluster.call_admin(UpdatePoolRequest{.pool = PoolId{1}, .failure_domain = domain}));
+  }
+
+  PoolInfo get_pool() const { return cluster.get_latest_map()->get_pools().front(); }
+
+  // Returns the pgs that have a holder beyond their members.
+  int64_t count_moving_pgs() const {
+    return std::ranges::count_if(list_all_pgs(*cluster.get_latest_map()), [this](PgId pg) {
+      return cluster.find_pg_record(pg)->holders.size() > 3;
+    });
+  }
+};
+
+TEST_F(ZoneConversion, MovesOneSliceAtATimeAndThenSurvivesAZone) {
+  const uint64_t delayed_count = get_event_counts()["pg_peering_delayed"];
+  ASSERT_TRUE(set_failure_domain(FailureDomain::Zone));
+  EXPECT_EQ(cluster.get_latest_map()->get_settings().min_client_level, kRelease05FeatureLevel);
+  int64_t max_moving_count = 0;
+  ASSERT_TRUE(cluster.run_until([&] {
+    max_moving_count = std::max(max_moving_count, count_moving_pgs());
+    return !get_pool().conversion;
+  }));
+  EXPECT_THAT(max_moving_count, testing::AllOf(testing::Gt(0), testing::Le(kPgCount / 16)));
+  EXPECT_LT(get_event_counts()["pg_peering_delayed"] - delayed_count, kPgCount);
+
+  for (SimulatedNode* const node : zone_nodes) node->crash();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.wait_for(cluster.call_admin(GetStatusRequest{}))->pgs.min_copy_count, 2);
+  for (SimulatedNode* const node : zone_nodes) node->start();
+  cluster.check_final_state();
+}
+
+TEST_F(ZoneConversion, ContinuesAfterAnElectionAndCanBeReversed) {
+  ASSERT_TRUE(set_failure_domain(FailureDomain::Zone));
+  leader.crash();
+  while (get_pool().conversion.value().pending_slices > 0xff00) write_every_key();
+  leader.start();
+  EXPECT_THAT(set_failure_domain(FailureDomain::Host).error().message,
+              testing::HasSubstr("is being converted"));
+  const PoolInfo reversed = set_failure_domain(FailureDomain::Rack).value();
+  EXPECT_EQ(reversed.conversion->former_domain, FailureDomain::Zone);
+  EXPECT_LT(reversed.conversion->pending_slices, 0x1000);
+  cluster.check_final_state();
+  EXPECT_EQ(get_pool().failure_domain, FailureDomain::Rack);
 }
 
 TEST(ZoneUpgrade, LabelsAndZonePoolsWaitForTheirCommands) {

@@ -32,6 +32,18 @@ std::set<PgId> find_changed_pgs(const ClusterMap& before, const ClusterMap& afte
   return pgs;
 }
 
+// Gives each pool arbitrary domains and pending slices, if the client level allows that.
+MapPointer change_conversions(const MapPointer& map) {
+  MapEditor editor(map);
+  for (PoolInfo pool : map->get_pools()) {
+    pool.failure_domain = static_cast<FailureDomain>(generate_index(3));
+    pool.conversion = {static_cast<FailureDomain>(generate_index(3)),
+                       static_cast<uint16_t>(generate_index(1 << DomainConversion::kSliceCount))};
+    std::ignore = editor.update_pool(pool);
+  }
+  return editor.build_map();
+}
+
 void check_trackers_from(MapPointer map) {
   MapPointer previous_map = make_empty_map({});
   std::map<NodeId, AssignmentTracker> trackers;
@@ -58,6 +70,7 @@ void check_trackers_from(MapPointer map) {
     for (uint32_t count = 1 + generate_index(2); count > 0; --count) {
       map = apply_delta(map, generate_delta(map)).value();
     }
+    if (generate_index(4) == 0) map = change_conversions(map);
   }
 }
 

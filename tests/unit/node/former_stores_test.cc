@@ -38,6 +38,14 @@ TEST_F(FormerStoresTest, EveryMemberMustHaveTheHistory) {
   }
 }
 
+TEST_F(FormerStoresTest, StoreThatAResetHasAbandonedIsKept) {
+  record_.holders.pop_back();
+  record_.abandoned_stores[StoreId{998}] = NodeId{3};
+  EXPECT_TRUE(is_redundant());
+  record_.abandoned_stores[StoreId{999}] = NodeId{0};
+  EXPECT_FALSE(is_redundant());
+}
+
 TEST_F(FormerStoresTest, ShardsNeedKIntactSlotsAndThoseOfTheNode) {
   SlotTable table =
       create_slot_table(*map_, {2, 2}, std::array{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}});
