@@ -37,12 +37,11 @@ bool EncodingQueue::is_exhausted() const {
   return records_.empty() && failed_.is_empty() && scanned_.get_prefix_end() >= committed;
 }
 
-SequenceRange EncodingQueue::find_unscanned_range() const {
+SequenceRange EncodingQueue::get_shared_history() const {
   const ActiveMember* const member = context_.find_member();
   if (member == nullptr) return {};
   const ActivationContext& active = member->get_context();
   SequenceRange range{0, active.get_committed()};
-  if (scanned_.contains(range)) return {};
   const auto exclude_gaps = [&](const RangeSet& held) {
     const RangeSet gaps = held.get_missing(range);
     if (!gaps.is_empty()) range.after = gaps.ranges.back().through;
@@ -53,7 +52,16 @@ SequenceRange EncodingQueue::find_unscanned_range() const {
     if (active.activation.find_member(holder.store_id))
       exclude_gaps(get_held_ranges(record, holder));
   }
-  const RangeSet unscanned = scanned_.get_missing(range);
+  return range;
+}
+
+bool EncodingQueue::is_waiting_for_history() const {
+  return !is_exhausted() && !scanned_.contains(SequenceRange{0, get_shared_history().after});
+}
+
+SequenceRange EncodingQueue::find_unscanned_range() const {
+  if (is_exhausted()) return {};
+  const RangeSet unscanned = scanned_.get_missing(get_shared_history());
   return unscanned.is_empty() ? SequenceRange() : unscanned.ranges.front();
 }
 

@@ -21,6 +21,8 @@ class EncodingQueue {
   bool is_exhausted() const;
   bool has_records() const { return !records_.empty(); }
 
+  // Returns whether some rows are not scanned because the pg record shows a member without them.
+  bool is_waiting_for_history() const;
   bool is_scan_due() const;
   // Scans a bounded number of rows. Requires is_scan_due().
   Task<void> scan_next_range();
@@ -31,7 +33,9 @@ class EncodingQueue {
   void finish_batch(size_t count, bool has_failed);
 
  private:
-  // Returns the first rows that have not been scanned, and for which every member could vote.
+  // Returns the rows up to the watermark on which every member could vote.
+  SequenceRange get_shared_history() const;
+  // Returns the first of those that have not been scanned.
   SequenceRange find_unscanned_range() const;
   bool is_eligible(const IndexedObject& row) const;
   Duration get_remaining_age(const ObjectInfo& info) const;

@@ -59,15 +59,18 @@ Task<void> RecordEncoder::run_step() {
 }
 
 Task<bool> RecordEncoder::encode_batch(std::vector<IndexedObject> batch) {
+  bool has_failed = false;
   std::vector<PendingCheck> checks;
   for (const IndexedObject& row : batch) {
     const ObjectInfo info = co_await context_.find_record(row.key);
+    // Only a later row shows that the record was replaced. Otherwise another scan decides.
+    has_failed |= info.sequence < row.info.sequence;
     if (info.sequence != row.info.sequence) continue;
     checks.push_back(context_.make_check(
         {{.key = row.key, .version = info.get_version(), .sequence = info.sequence}}));
   }
   const std::set<size_t> confirmed_indexes = co_await confirm_checks(context_.host, checks);
-  bool has_failed = confirmed_indexes.size() < checks.size();
+  has_failed |= confirmed_indexes.size() < checks.size();
 
   TaskScope tasks;
   std::map<size_t, Future<ShardWrites>> writes;
@@ -103,7 +106,9 @@ Task<bool> RecordEncoder::encode_batch(std::vector<IndexedObject> batch) {
 Task<RecordEncoder::ShardWrites> RecordEncoder::write_shards(ExpectedVersion expected) {
   const Result<StoredObject> record = co_await context_.read_record(expected.key);
   if (!record) co_return ShardWrites{.has_failed = true};
-  if (record->info.sequence != expected.sequence) co_return ShardWrites{};
+  if (record->info.sequence != expected.sequence) {
+    co_return ShardWrites{.has_failed = record->info.sequence < expected.sequence};
+  }
   const Future<Result<EncodedContent>> encoding =
       compute_in_background(context_.node.scheduler,
                             std::bind_front(encode_content, context_.table->profile, record->data));

@@ -9,6 +9,8 @@ namespace reckon {
 ShardTask::ShardTask(PgHost& host, PgId pg, Callback<> on_repair_change)
     : context_{host, pg},
       on_repair_change_(std::move(on_repair_change)),
+      record_backoff_(context_.node.options.maintenance_interval,
+                      context_.node.options.shards.check_interval),
       check_backoff_(context_.node.options.maintenance_interval,
                      context_.node.options.shards.check_interval),
       job_timer_(context_.node.scheduler) {}
@@ -48,6 +50,8 @@ void ShardTask::change_activation(ActivationId activation) {
   holders_.clear();
   intact_slots_.reset();
   schedule_check(~SlotSet());
+  record_backoff_.reset();
+  record_read_time_ = get_time() + record_backoff_.get_next_delay(context_.node.scheduler);
   const Duration interval = context_.node.options.shards.check_interval;
   // Frequent activations must not postpone the periodic work.
   if (periodic_check_time_ == MonotonicTime()) {
@@ -135,6 +139,9 @@ std::optional<Task<void>> ShardTask::select_job() {
   if (is_check_time && (unchecked_slots_ & context_.list_up_slots()).any()) return check_slots({});
   if (collector_.is_due()) return collector_.collect_candidates();
   if (const SlotSet slots = encoder_.list_overdue_gaps(); slots.any()) return record_gaps(slots);
+  if (get_time() >= record_read_time_ && encoder_.get_queue().is_waiting_for_history()) {
+    return read_pg_record();
+  }
   return std::nullopt;
 }
 
@@ -146,7 +153,8 @@ Task<void> ShardTask::run_job(Task<void> job) {
 }
 
 Task<void> ShardTask::run_encoder() {
-  const RecoveryThrottle::Permit permit(context_.node.recovery_throttle, SIZE_MAX);
+  const RecoveryThrottle::Permit permit(context_.node.recovery_throttle,
+                                        RecoveryThrottle::kLowestPriority);
   co_await permit.wait_for_grant();
   if (is_job_running_) co_return;
   follow_table();
@@ -166,6 +174,17 @@ Task<void> ShardTask::read_table() {
   context_.table = context_.node.slot_tables.record_table(context_.pg, tables->at(context_.pg));
   // A new member can then read coded records without the monitors.
   co_await context_.confirm_check(context_.make_check());
+}
+
+// A member tells only the monitors that it has copied the history.
+Task<void> ShardTask::read_pg_record() {
+  PgContext& node = context_.node;
+  const Result<PgRecord> record =
+      co_await node.call_in_background(node.services.read_pg_record({context_.pg}));
+  record_read_time_ = get_time() + record_backoff_.get_next_delay(node.scheduler);
+  if (record && context_.find_member() != nullptr) {
+    context_.host.find_pg(context_.pg)->get_membership().apply_record(*record);
+  }
 }
 
 Task<void> ShardTask::record_gaps(SlotSet slots) {
@@ -212,8 +231,8 @@ void ShardTask::request_repair(SlotSet slots, bool has_only_surplus) {
   }
   const Redundancy redundancy = assess_redundancy(
       *context_.node.map, member->get_context().replica.get_record(), {{kWholeHistory}}, &table);
-  repair_priority_ =
-      has_only_surplus ? SIZE_MAX : std::max(redundancy.spare_slot_count.value_or(0), 0) + 1;
+  repair_priority_ = has_only_surplus ? RecoveryThrottle::kLowestPriority
+                                      : std::max(redundancy.spare_slot_count.value_or(0), 0) + 1;
   on_repair_change_();
 }
 

@@ -54,6 +54,7 @@ class ShardTask {
   Task<void> run_job(Task<void> job);
   Task<void> run_encoder();
   Task<void> read_table();
+  Task<void> read_pg_record();
   Task<void> record_gaps(SlotSet slots);
   Task<void> check_slots(IrreparableShards irreparable_shards);
   Task<void> repair_slots();
@@ -68,7 +69,10 @@ class ShardTask {
   std::vector<HolderState> holders_;
   Epoch holder_epoch_;
   uint64_t holder_table_version_ = 0;
+
   uint64_t record_version_ = 0;
+  MonotonicTime record_read_time_;
+  Backoff record_backoff_;
 
   // The slots to compare at `check_time_`, until they match and are verified.
   SlotSet unchecked_slots_;
@@ -82,7 +86,7 @@ class ShardTask {
 
   RepairState repair_state_ = RepairState::Unneeded;
   SlotSet repaired_slots_;
-  size_t repair_priority_ = SIZE_MAX;
+  size_t repair_priority_ = RecoveryThrottle::kLowestPriority;
 
   bool is_job_running_ = false;
   Timer job_timer_;

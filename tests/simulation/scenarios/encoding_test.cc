@@ -229,6 +229,29 @@ TEST_F(Encoding, RestrictionOfACodedObjectPassesTheQuota) {
   EXPECT_EQ(rewrite_value(kValue), "applied");
 }
 
+TEST_F(Encoding, ResumesOnceANewMemberHasCopiedTheHistory) {
+  change_coding({.encode_after = 1h});
+  put_value(a, "key", kValue);
+  FrameHold& copies = holds.hold_messages<CopyRequest>();
+  change_nodes(NodeAction::Drain, {c});
+  wait_for_activation({a, b, d});
+  change_coding({.encode_after = 0s});
+  cluster.run_for(10s);
+  EXPECT_EQ(count_events("pg_encoding_deferred"), 0);
+  holds.release_frames(copies);
+  wait_for_locator("key");
+}
+
+TEST_F(Encoding, RecordThatALookupMissesIsEncodedLater) {
+  change_coding({.encode_after = 1h});
+  put_value(a, "key", kValue);
+  a.get_faulty_store()->set_wrong_row(pg, {make_object_key("key")}, IndexFaultScope::Lookups);
+  change_coding({.encode_after = 0s});
+  cluster.run_for(5s);
+  a.get_faulty_store()->clear_wrong_row(pg, make_object_key("key"));
+  wait_for_locator("key");
+}
+
 TEST_F(Encoding, IdlePgScansAndListsNothing) {
   put_coded_value("key");
   cluster.run_for(5s);
