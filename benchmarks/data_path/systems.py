@@ -79,7 +79,7 @@ class Reckon(System):
 
     def get_node_pids(self) -> list[int]:
         pids = (int(path.read_text()) for path in sorted(self.directory.glob("node-*/pid")))
-        return [pid for pid in pids if Path(f"/proc/{pid}").exists()]
+        return [pid for pid in pids if Path(f"/proc/{pid}/exe").exists()]
 
     def get_load_command(self, thread_count: int) -> list[object]:
         return [self.program, "bench", "--config", self.config_path, "--threads", thread_count]
