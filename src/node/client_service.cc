@@ -37,6 +37,12 @@ tl::unexpected<Error> make_dispute_error() {
                     "overwrite it, or run `reckon scrub restore`");
 }
 
+// Returns ReplyHeader::peering_delay for a read that ends now.
+Duration get_read_delay(const PgHost& host, PgId pg, MonotonicTime start_time) {
+  return host.get_peering_delay(pg, start_time) +
+         host.get_coded_reader().get_holder_delay(pg, start_time);
+}
+
 void add_version_age(ReadResult& result, const Replica* replica, PgContext& context) {
   if (replica == nullptr) return;
   if (result.info.sequence == 0) result.purge_floor = replica->get_max_purge_floor();
@@ -79,15 +85,14 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
           if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
           result.stamp = {*clock_id_, *fence_time};
         }
-        const Duration peering_delay = pg_host_->get_peering_delay(pg, start_time);
         if (!content_range || result.info.kind != ObjectKind::Manifest || result.is_hot) {
-          return on_done(std::move(result), peering_delay);
+          return on_done(std::move(result), get_read_delay(*pg_host_, pg, start_time));
         }
         content_reader_.add_content(
             *pg_host_, pg, key_hash, *content_range, std::move(result),
-            [this, peering_delay, on_done = std::move(on_done)](ReadResult extended) mutable {
+            [this, pg, start_time, on_done = std::move(on_done)](ReadResult extended) mutable {
               statistics_.reads.data_bytes += extended.content.size();
-              on_done(std::move(extended), peering_delay);
+              on_done(std::move(extended), get_read_delay(*pg_host_, pg, start_time));
             });
       });
 }

@@ -37,7 +37,8 @@ struct ReplyHeader {
   std::vector<SlowNode> slow_nodes;
   // About how long the node's recent log writes took. Zero if that is negligible.
   std::chrono::milliseconds sync_latency{};
-  // How long a read or mutation waited for the activation of its pg, or for S3 writes of its key.
+  // How long a read or mutation waited for the activation of its pg, for S3 writes of its key, or
+  // for overdue holders of shards.
   std::chrono::milliseconds peering_delay{};
 };
 

@@ -1,12 +1,15 @@
 #include "pg/shards/coded_reader.h"
 
 #include "common/event_counter.h"
+#include "runtime/background.h"
 
 namespace reckon {
 namespace {
 
 // Each further attempt follows a new version of the key or of the slot table.
 constexpr int kMaxDecodingAttemptCount = 4;
+// From this size, joining or reconstructing the shards costs more than a thread handoff.
+constexpr uint64_t kMinBackgroundDecodingSize = 512 * kKiB;
 
 StoredObject restore_record(StoredObject record, Bytes data) {
   record.info.sequence = get_write_sequence(record.info.get_version());
@@ -104,17 +107,30 @@ Task<void> CodedReader::fill_cache(CodedRecord record) {
 
 Task<Result<Bytes>> CodedReader::decode_range(CodedRecord record, ByteRange range) {
   const SlotSet slots = get_overlapping_slots(record.locator, range);
-  const AdmissionPermit permit(decodings_, slots.count() * get_shard_size(record.locator));
+  const uint64_t size_bytes = slots.count() * get_shard_size(record.locator);
+  const AdmissionPermit permit(decodings_, size_bytes);
   if (!permit.is_granted()) {
     RECKON_COUNT_EVENT("pg_coded_read_shed");
     co_return make_error(ErrorCode::Overloaded,
                          "storage node {} is fetching {} bytes of shards; retry later",
                          context_.self.node_id, decodings_.get_total_bytes());
   }
-  const Result<ShardDecoder> decoder =
+  OverdueWait wait{record.pg, context_.scheduler.get_time() + client_.get_hedge_delay()};
+  Result<ShardDecoder> decoder =
       co_await client_.fetch_shards(std::move(record), slots, /*is_background=*/false);
   RECKON_CO_RETURN_IF_ERROR(decoder);
-  co_return decoder->read_range(range);
+  wait.end_time = context_.scheduler.get_time();
+  auto decode = [shards = std::move(*decoder), range] { return shards.read_range(range); };
+  Result<Bytes> data;
+  if (size_bytes < kMinBackgroundDecodingSize) {
+    data = decode();
+  } else {
+    const Future<Result<Bytes>> decoding =
+        compute_in_background(context_.scheduler, std::move(decode));
+    data = co_await decoding;
+  }
+  if (wait.end_time > wait.start_time) overdue_wait_ = wait;
+  co_return data;
 }
 
 }  // namespace reckon

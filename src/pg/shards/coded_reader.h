@@ -33,10 +33,23 @@ class CodedReader {
   // answered.
   Task<Result<StoredObject>> read_content(PgId pg, StoredObject record, ByteRange range);
 
+  // Returns how long a read of `pg` that began at `start_time`, and ends now, has waited for
+  // holders beyond the hedge delay. Another member would have waited as long.
+  Duration get_holder_delay(PgId pg, MonotonicTime start_time) const {
+    if (overdue_wait_.pg != pg || overdue_wait_.end_time <= start_time) return 0s;
+    return overdue_wait_.end_time - std::max(overdue_wait_.start_time, start_time);
+  }
+
   const CodedReadStatistics& get_statistics() const { return statistics_; }
   size_t get_cached_bytes() const { return cache_.get_size_bytes(); }
 
  private:
+  struct OverdueWait {
+    PgId pg;
+    MonotonicTime start_time;
+    MonotonicTime end_time;
+  };
+
   // These fail with NotFound if the holders in `record.table` have too few shards.
   Task<Result<Bytes>> read_range(CodedRecord record, ByteRange range);
   Task<Result<Bytes>> load_whole_record(CodedRecord record);
@@ -53,6 +66,8 @@ class CodedReader {
   DecodedCache cache_{context_.scheduler, context_.options.shards.decoded_cache_bytes};
   // The reads that wait for each record that is being fetched for the cache.
   std::map<DecodedCache::Key, std::vector<Future<Result<Bytes>>>> cache_waiters_;
+  // The last that has ended.
+  OverdueWait overdue_wait_;
   CodedReadStatistics statistics_;
   TaskScope tasks_;
 };

@@ -28,7 +28,7 @@ class ShardClient::Fetch {
       co_await event_;
     }
     for (const Request& request : requests_) {
-      if (request.state == RequestState::Overdue) client_.mark_holder_slow(request.node_id);
+      if (request.state == RequestState::Overdue) mark_holder_slow(request);
     }
     if (planner_.get_status() == ShardReadStatus::Complete) co_return std::move(decoder_);
     co_return make_error(planner_.get_status() == ShardReadStatus::Missing ? ErrorCode::NotFound
@@ -120,8 +120,13 @@ class ShardClient::Fetch {
       }
       return ShardReadOutcome::Missing;
     }
-    client_.mark_holder_slow(request.node_id);
+    mark_holder_slow(request);
     return ShardReadOutcome::Unreachable;
+  }
+
+  // Background requests have their own connections and limits, so their delays concern no get.
+  void mark_holder_slow(const Request& request) {
+    if (!is_background_) client_.overdue_times_[request.node_id] = context_.scheduler.get_time();
   }
 
   ShardClient& client_;
@@ -178,10 +183,6 @@ HolderHealth ShardClient::get_holder_health(NodeId node_id) const {
   const bool was_overdue = overdue != overdue_times_.end() &&
                            context_.scheduler.get_time() < overdue->second + kSlowHolderPeriod;
   return liveness.is_slow || was_overdue ? HolderHealth::Slow : HolderHealth::Fast;
-}
-
-void ShardClient::mark_holder_slow(NodeId node_id) {
-  overdue_times_[node_id] = context_.scheduler.get_time();
 }
 
 }  // namespace reckon

@@ -70,7 +70,6 @@ class ShardClient {
   }
 
   HolderHealth get_holder_health(NodeId node_id) const;
-  void mark_holder_slow(NodeId node_id);
 
   PgContext& context_;
   ShardService& local_service_;

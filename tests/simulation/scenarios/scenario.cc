@@ -102,7 +102,7 @@ void Scenario::put_unreplicated_value(SimulatedNode& primary, const std::string&
 void Scenario::rewrite_record(SimulatedNode& primary, const std::string& stored_key) {
   PgHost& host = get_pg_host(primary);
   const Future<Result<StoredObject>> read;
-  host.read_object(pg, stored_key, {}, read.get_callback());
+  host.read_verified_object(pg, stored_key, {}, read.get_callback());
   StoredObject object = cluster.wait_for(read).value();
   const ObjectVersion version = object.info.get_version();
   object.key = stored_key;

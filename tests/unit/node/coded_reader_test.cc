@@ -3,7 +3,7 @@
 namespace reckon {
 namespace {
 
-constexpr size_t kCodedSize = 300'001;
+constexpr size_t kCodedSize = 600'001;
 
 class CodedReaderTest : public ShardNodeFixture {
  protected:
@@ -55,9 +55,9 @@ TEST_F(CodedReaderTest, ReturnsEachRangeFromShardsAndFromTheCache) {
     start_holder();
     put_coded_record({1, 3});
     for (const ByteRange range : {ByteRange{0, 1},
-                                  {149'999, 3},
-                                  {150'001, kMiB},
-                                  {7, 200'000},
+                                  {299'999, 3},
+                                  {300'001, kMiB},
+                                  {7, 400'000},
                                   {kCodedSize - 1, 9},
                                   {kCodedSize, 1},
                                   {UINT64_MAX, UINT64_MAX}}) {
