@@ -4,6 +4,7 @@
 
 #include "common/huge_pages.h"
 #include "gil.h"
+#include "net/thread_pool.h"
 
 namespace reckon::python {
 namespace {
@@ -43,6 +44,22 @@ py::object import_type(const char* name) { return py::module_::import("reckon._t
 py::object make_page(const py::list& entries, const ListPage& page) {
   if (!page.next_start_after) return py::make_tuple(entries, py::none());
   return py::make_tuple(entries, py::bytes(*page.next_start_after));
+}
+
+// The page faults of `destination` take as long as the transfer, so several threads share them.
+void copy_to_new_buffer(std::string_view data, char* destination) {
+  constexpr size_t kPieceSize = 8 * kMiB;
+  constexpr size_t kMaxThreadCount = 8;
+  request_huge_pages({destination, data.size()});
+  if (data.size() < 2 * kPieceSize) {
+    data.copy(destination, data.size());
+    return;
+  }
+  net::ThreadPool threads(kMaxThreadCount);
+  for (size_t offset = 0; offset < data.size(); offset += kPieceSize) {
+    threads.submit([=] { data.copy(destination + offset, kPieceSize, offset); });
+  }
+  threads.wait_until_idle();
 }
 
 }  // namespace
@@ -124,8 +141,7 @@ py::object convert_object_data(const Object& object) {
   char* const destination = PyBytes_AS_STRING(bytes.ptr());
   std::optional<GilRelease> release;
   if (data.size() > kMaxCopySizeWithGil) release.emplace();
-  request_huge_pages({destination, data.size()});
-  data.copy(destination, data.size());
+  copy_to_new_buffer(data, destination);
   return bytes;
 }
 

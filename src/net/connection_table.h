@@ -41,6 +41,8 @@ struct Connection : boost::intrusive::list_base_hook<> {
   bool is_high_priority = false;
   bool is_flush_scheduled = false;
   bool is_bulk_step_scheduled = false;
+  // The epoll events for which that step was scheduled.
+  uint32_t ready_events = 0;
   // The requests that were sent on the connection, less the replies.
   int64_t unanswered_count = 0;
   // While that is positive, the time of the last reply or of the first unanswered request.

@@ -92,7 +92,9 @@ void EventLoop::wait_for_events() {
   if (!spin_policy_.should_spin() || !spin_for_events(spin_deadline)) {
     poller_.poll(/*may_block=*/true);
   }
-  spin_policy_.record_wait(get_time() - start_time);
+  const MonotonicTime end_time = get_time();
+  spin_policy_.record_wait(end_time - start_time);
+  busy_detector_.record_wait(start_time, end_time);
 }
 
 bool EventLoop::spin_for_events(MonotonicTime deadline) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/file_descriptor.h"
+#include "net/busy_detector.h"
 #include "net/io_thread_pool.h"
 #include "net/poller.h"
 #include "net/spin_policy.h"
@@ -67,6 +68,7 @@ class EventLoop final : public PollingScheduler {
   // For a loop that stands for `count` processes. Each of those would read its replies before its
   // timers, so the time for normal descriptors in each iteration is multiplied by `count`.
   void set_emulated_process_count(size_t count) { emulated_process_count_ = count; }
+  bool detect_busy_loop() { return busy_detector_.detect_busy_loop(get_time()); }
   // See SpinPolicy.
   void record_large_frame() { spin_policy_.record_large_frame(); }
   void unwatch_descriptor(int descriptor) override;
@@ -106,6 +108,7 @@ class EventLoop final : public PollingScheduler {
   bool is_normal_dispatch_limited_ = false;
   size_t emulated_process_count_ = 1;
   net::SpinPolicy spin_policy_;
+  net::BusyDetector busy_detector_;
   net::TimerQueue timers_;
   FileDescriptor timer_descriptor_;
   MonotonicTime armed_deadline_ = MonotonicTime::max();

@@ -19,6 +19,8 @@ constexpr size_t kRecordOverheadAllowance = 128;
 constexpr size_t kMaxUnansweredCount = 8;
 // This much unsent ciphertext, such as a client's Finished message, shares a write with new frames.
 constexpr size_t kMaxPrefixSize = 128;
+// A receiver sleeps until this much has arrived, instead of waking for each packet.
+constexpr size_t kMaxLowWatermark = 512 * kKiB;
 
 struct ThreadBuffers {
   std::array<char, kBatchSize> received_ciphertext;
@@ -153,6 +155,19 @@ Result<std::string_view> FrameStream::read_plaintext() {
   return plaintext.substr(body_size);
 }
 
+// The record layer may hold up to one record of the missing bytes.
+void FrameStream::update_low_watermark() {
+  const size_t missing_size = decoder_.get_missing_body().size();
+  set_low_watermark(std::clamp<size_t>(
+      missing_size - std::min(missing_size, TlsSession::kMaxRecordSize), 1, kMaxLowWatermark));
+}
+
+void FrameStream::set_low_watermark(size_t size_bytes) {
+  if (std::exchange(low_watermark_, size_bytes) != size_bytes) {
+    set_receive_low_watermark(socket_, size_bytes);
+  }
+}
+
 Result<void> FrameStream::receive(absl::FunctionRef<bool(Frame&&)> deliver) {
   if (is_receiving_offloaded()) return {};
   const bool has_backlog = has_undelivered_input();
@@ -170,6 +185,14 @@ Result<void> FrameStream::receive(absl::FunctionRef<bool(Frame&&)> deliver) {
     if (!*frame) continue;
     if (may_have_large_reply(**frame)) unanswered_call_ids_.push_back((*frame)->call_id);
     if (!deliver(std::move(**frame))) break;
+  }
+  // After a full read, the rest of the frame may already be in the socket.
+  if (!is_receiving_offloaded()) {
+    if (was_last_read_full_ || decoder_.get_missing_body().size() < kMinBulkSize) {
+      set_low_watermark(1);
+    } else {
+      update_low_watermark();
+    }
   }
   return catch_allocation_failure([&] {
     undelivered_plaintext_ = Bytes::copy_from(*input);
@@ -207,9 +230,9 @@ bool FrameStream::has_partial_frame() const {
 }
 
 size_t FrameStream::count_missing_bytes() const {
-  if (!is_receiving_offloaded()) return decoder_.get_missing_body().size();
+  const size_t missing_size =
+      is_receiving_offloaded() ? offload_->missing_size.load() : decoder_.get_missing_body().size();
   // Input below the low watermark stays in the socket.
-  const size_t missing_size = offload_->missing_size;
   return missing_size - std::min(missing_size, count_unread_bytes(socket_));
 }
 

@@ -109,7 +109,9 @@ class FrameStream {
   size_t choose_read_size() const;
   // Adds input to the body of the current frame, and returns the input after that body.
   Result<std::string_view> read_plaintext();
+  // Makes the socket readable only once much of the missing body has arrived.
   void update_low_watermark();
+  void set_low_watermark(size_t size_bytes);
 
   // These run on an I/O thread.
   StepResult run_step(IoThreadPool::Direction direction);
@@ -136,6 +138,7 @@ class FrameStream {
   FrameDecoder decoder_;
   Bytes undelivered_plaintext_;
   bool was_last_read_full_ = false;
+  size_t low_watermark_ = 1;
 };
 
 }  // namespace reckon::net

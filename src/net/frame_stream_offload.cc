@@ -4,15 +4,12 @@
 
 #include "common/allocation_failure.h"
 #include "common/result.h"
-#include "net/socket.h"
 
 namespace reckon::net {
 namespace {
 
 // A step moves about 256 KiB.
 constexpr int kStepBatchCount = 2;
-// A receiving thread sleeps until this much has arrived, instead of waking for each packet.
-constexpr size_t kMaxLowWatermark = 512 * kKiB;
 
 using Direction = IoThreadPool::Direction;
 
@@ -51,6 +48,7 @@ void FrameStream::offload_large_frames(const FrameInspectors& inspectors) {
     const auto inspector = inspectors.find(decoder_.get_message_type());
     offload_->inspector = inspector == inspectors.end() ? nullptr : &inspector->second;
     update_low_watermark();
+    offload_->missing_size = decoder_.get_missing_body().size();
     offload_->is_receiving = true;
     offload_->threads.start_steps(offload_->socket_id, Direction::Receive);
   }
@@ -82,17 +80,6 @@ Result<void> FrameStream::check_io_threads() {
   if (!error) return {};
   send_alert();
   return tl::unexpected(std::move(*error));
-}
-
-// The record layer may hold up to one record of the missing bytes.
-void FrameStream::update_low_watermark() {
-  const size_t missing_size = decoder_.get_missing_body().size();
-  const size_t low_watermark = std::clamp<size_t>(
-      missing_size - std::min(missing_size, TlsSession::kMaxRecordSize), 1, kMaxLowWatermark);
-  offload_->missing_size = missing_size;
-  if (std::exchange(offload_->low_watermark, low_watermark) != low_watermark) {
-    set_receive_low_watermark(socket_, low_watermark);
-  }
 }
 
 FrameStream::StepResult FrameStream::run_step(Direction direction) {
@@ -134,6 +121,7 @@ Result<FrameStream::StepResult> FrameStream::run_receive_step() {
   for (int count = 0; count < kStepBatchCount; ++count) {
     const Result<std::string_view> remainder = read_plaintext();
     RECKON_RETURN_IF_ERROR(remainder);
+    offload_->missing_size = decoder_.get_missing_body().size();
     if (decoder_.has_complete_frame()) {
       undelivered_plaintext_ = Bytes::copy_from(*remainder);
       update_low_watermark();
@@ -149,7 +137,6 @@ Result<FrameStream::StepResult> FrameStream::run_receive_step() {
       return StepResult::AwaitSocket;
     }
   }
-  offload_->missing_size = decoder_.get_missing_body().size();
   return StepResult::Continue;
 }
 

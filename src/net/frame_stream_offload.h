@@ -30,7 +30,6 @@ struct FrameStream::Offload {
   FrameEncoder encoder;
   // Belong to the receiving direction.
   const FrameInspector* inspector = nullptr;
-  size_t low_watermark = 1;
 };
 
 }  // namespace reckon::net

@@ -20,8 +20,8 @@ class SpinPolicy {
     score_ = std::clamp(score_ + (duration <= kMaxSpinDuration ? 1 : -kPenalty), 0, kMaxScore);
   }
 
-  // Call when a large frame passes to another thread. It takes far longer than a wakeup, so polling
-  // would gain little, and would use as much CPU time as that thread.
+  // Call while a large frame is in transfer. It takes far longer than a wakeup, so polling would
+  // gain little, and would use as much CPU time as the transfer.
   void record_large_frame() { score_ = std::max(score_ - kPenalty, 0); }
 
  private:

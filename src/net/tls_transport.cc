@@ -348,6 +348,7 @@ void TlsTransport::handle_events(Connection& connection, uint32_t events) {
     if (connection.is_bulk_step_scheduled) {
       loop_.set_watched_events(connection.stream.get_socket().get(), kNoEvents);
     }
+    connection.ready_events |= events;
     return schedule_bulk_step(connection);
   }
   if (connection.stream.can_receive(events)) receive_frames(connection);
@@ -387,6 +388,7 @@ Result<void> TlsTransport::charge_partial_frame(Connection& connection) {
 void TlsTransport::resume_receiving(ConnectionId id) {
   Connection& connection = *connections_.find(id);
   connection.stream.set_receiving_paused(false);
+  connection.ready_events |= EPOLLIN;
   schedule_bulk_step(connection);
 }
 
@@ -478,22 +480,25 @@ void TlsTransport::run_bulk_steps() {
     Connection* connection = connections_.find(bulk_queue_.pop_item());
     if (connection == nullptr) continue;
     connection->is_bulk_step_scheduled = false;
-    if (connection->stream.can_receive(EPOLLIN)) receive_frames(*connection);
+    const uint32_t events = std::exchange(connection->ready_events, 0) | EPOLLOUT;
+    if (connection->stream.can_receive(events)) receive_frames(*connection);
     flush_connection(*connection);
   } while (!bulk_queue_.is_empty() && loop_.get_time() < deadline);
 }
 
-// A frame that is alone is faster, and takes less CPU time, without a handoff. A server still
-// offloads what it receives, because a thread sleeps between packets and computes the checksums.
+// A frame is faster, and takes less CPU time, without a handoff. A busy server offloads even a
+// single frame that it receives, because the thread also computes the checksums.
 bool TlsTransport::should_offload(const Connection& connection) const {
   const net::FrameStream& stream = connection.stream;
   if (!stream.has_large_frame() || connection.state != State::Established ||
       connection.is_control()) {
     return false;
   }
-  return (listener_ && stream.has_large_input()) || connection.unanswered_count > 1 ||
-         !bulk_queue_.is_empty() ||
-         counters_.queued_bytes >= std::min(stream.get_queued_size(), kMiB) + kMinBulkSize;
+  loop_.record_large_frame();
+  return loop_.detect_busy_loop() &&
+         ((listener_ && stream.has_large_input()) || connection.unanswered_count > 1 ||
+          !bulk_queue_.is_empty() ||
+          counters_.queued_bytes >= std::min(stream.get_queued_size(), kMiB) + kMinBulkSize);
 }
 
 // If the process cannot start a thread, the loop keeps the frames.
@@ -509,7 +514,6 @@ void TlsTransport::offload_large_frames(Connection& connection) {
   if (stream.has_io_threads() ||
       stream.attach_io_threads(loop_.get_io_threads(), get_share(connection), report_progress)) {
     stream.offload_large_frames(inspectors_);
-    loop_.record_large_frame();
   }
 }
 
