@@ -103,7 +103,9 @@ class DelayedCluster(Reckon):
 def measure_round_trips(cluster: Reckon, load: Load, round_trip_ms: float) -> Row:
     """The latencies are in round trips, and the other figures are per operation."""
     command = load.get_command(cluster)
-    preload_objects([word for word in command if not str(word).startswith("--rate")])
+    # A faster preload would overflow the queue of the device.
+    preload_objects(
+        ["--concurrency=4" if str(word).startswith("--rate") else word for word in command])
     report, counters = run_timed_phase(cluster, load, command)
     window = report["window"]
     return {
