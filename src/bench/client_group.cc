@@ -22,6 +22,7 @@ ClientGroup::ConnectionPool::ConnectionPool(EventLoop& loop, const BenchOptions&
       messenger(loop, transport),
       context(loop, messenger,
               {.monitor_addresses = options.cluster.monitor_addresses,
+               .contact_addresses = options.cluster.contact_addresses,
                .reads_only_from_primary = options.reads_only_from_primary,
                .uses_datagrams = options.uses_datagrams}) {}
 

@@ -9,6 +9,8 @@ namespace reckon {
 // journal/client-attempts.md explains the values.
 struct ClientCoreOptions {
   std::vector<Address> monitor_addresses;
+  // Of any storage nodes. A starting client asks one of them for seeds before it asks a monitor.
+  std::vector<Address> contact_addresses;
   // Sends every read to the primary, which saves a replica's query when the key has a pending
   // write. Off, because reads then stall with the primary and a hot key loads one node. Turn it on
   // only to repeat the comparison in journal/read-paths.md.

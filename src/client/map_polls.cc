@@ -4,19 +4,18 @@
 #include "client/map_tracker.h"
 #include "common/event_counter.h"
 #include "protocol/cluster_clock.h"
+#include "protocol/map_age.h"
 
 namespace reckon {
 namespace {
 
 // Exceeds the transport's timeouts, so that no call abandons a handshake that may yet complete.
 constexpr Duration kPollCallTimeout = 15s;
-// A node whose map may be older has lost contact with the monitors.
-constexpr Duration kMaxCurrentMapAge = 1s;
 // After this many seeds, the next monitor is asked to relay the poll.
 constexpr ptrdiff_t kMaxSeedCount = 3;
 
 bool has_current_map(const ReplyHeader& reply, Epoch request_epoch) {
-  return reply.max_map_age.value_or(Duration::max()) <= kMaxCurrentMapAge &&
+  return is_current_map_age(reply.max_map_age) &&
          (reply.map_stamp.epoch <= request_epoch || !reply.map_update.encoded.empty());
 }
 
@@ -65,6 +64,9 @@ void MapTracker::poll_node(Poll poll) {
   const MonotonicTime time = poll.send_time;
   context_.node_health.record_send(time);
   const NodeId node = *poll.server.server_id.get_node_id();
+  if (has_received_seeds_ && !routing_map_) {
+    context_.datagrams.replace_ticket_request(poll.server, time);
+  }
   const ClusterMap* const map = routing_map_ ? routing_map_->get_map().get() : nullptr;
   if (map == nullptr || map->find_node(node) == nullptr ||
       !context_.datagrams.is_usable_for_poll(node, time) ||
@@ -96,28 +98,73 @@ void MapTracker::handle_node_reply(Poll& poll, const Result<ReplyHeader>& reply)
     context_.node_health.mark_silent(node, /*is_unreachable=*/false, time);
     return handle_poll_error(poll, reply.error());
   }
+  if (!routing_map_) context_.record_round_trip(time - poll.send_time);
   context_.node_health.record_reply(node, time);
   context_.relays.record_poll_reply(poll.server, has_current_map(*reply, poll.epoch), time);
   handle_poll_reply(poll, *reply);
 }
 
+MapTracker::MonitorCall& MapTracker::create_monitor_call(const Destination& monitor) {
+  std::unique_ptr<MonitorCall>& call = monitor_calls_[monitor.address];
+  call = std::make_unique<MonitorCall>(context_.scheduler, monitor);
+  return *call;
+}
+
+void MapTracker::open_connection(MonitorCall& call) {
+  call.connection.emplace(context_.messenger.get_transport(), context_.monitor_use_counts,
+                          call.monitor);
+}
+
 void MapTracker::poll_monitor(Poll poll) {
   if (routing_map_) RECKON_COUNT_EVENT("client_monitor_fallback");
-  const Destination monitor = poll.server;
-  std::unique_ptr<MonitorCall>& call = monitor_calls_[monitor.address];
   // A new connection notices the end of an outage sooner than one whose retransmissions back off.
-  if (call && (poll.send_time - call->start_time < context_.options.send_timeout ||
-               !call->connection.is_stalled())) {
-    return;
+  if (const auto entry = monitor_calls_.find(poll.server.address); entry != monitor_calls_.end()) {
+    const MonitorCall& call = *entry->second;
+    if (poll.send_time - call.start_time < context_.options.send_timeout || !call.connection ||
+        !call.connection->is_stalled()) {
+      return;
+    }
   }
-  call.reset();
-  ++context_.counters.monitor_request_count;
-  call = std::make_unique<MonitorCall>(context_, monitor);
-  context_.datagrams.renew_ticket(monitor, poll.send_time);
-  if (!routing_map_) schedule_seed_request(*call, monitor);
-  context_.messenger.call(monitor, BootstrapRequest{stamp_}, {kPollCallTimeout},
-                          call->guard.bind([this, poll = std::move(poll)](
-                                               Result<BootstrapRequest::Reply> reply) mutable {
+  MonitorCall& call = create_monitor_call(poll.server);
+  call.poll = std::move(poll);
+  // A connection costs a monitor's machine about seven times the packets of a datagram exchange.
+  if (!routing_map_ && !has_received_seeds_ &&
+      !context_.messenger.get_transport().is_connected(call.monitor, Channel::Data)) {
+    call.seed_sources.push_back(call.monitor.address);
+    if (const std::vector<Address>& contacts = context_.options.contact_addresses;
+        !contacts.empty()) {
+      call.seed_sources.push_back(contacts[context_.scheduler.generate_random() % contacts.size()]);
+    }
+  }
+  continue_monitor_call(call);
+}
+
+void MapTracker::continue_monitor_call(MonitorCall& call) {
+  const MonotonicTime time = context_.scheduler.get_time();
+  call.seed_timer.cancel();
+  if (call.seed_sources.size() <= 1 && !std::exchange(call.has_asked_monitor, true)) {
+    ++context_.counters.monitor_request_count;
+  }
+  if (!call.seed_sources.empty()) {
+    const Address source = std::move(call.seed_sources.back());
+    call.seed_sources.pop_back();
+    const auto handle_reply = [this, &call, remaining_count = call.seed_sources.size()](
+                                  const datagram::SeedRequest::Reply& reply) {
+      if (!reply.seeds.empty()) return handle_seeds(call, reply.seeds);
+      if (call.poll && call.seed_sources.size() == remaining_count) continue_monitor_call(call);
+    };
+    if (context_.datagrams.request_seeds(source, time, call.guard.bind(handle_reply))) {
+      return call.seed_timer.start(durations::kSeedTimeout,
+                                   [this, &call] { handle_seed_timeout(call); });
+    }
+  }
+  open_connection(call);
+  context_.datagrams.renew_ticket(call.monitor, time);
+  Poll poll = *std::exchange(call.poll, std::nullopt);
+  poll.send_time = time;
+  context_.messenger.call(call.monitor, BootstrapRequest{stamp_}, {kPollCallTimeout},
+                          call.guard.bind([this, poll = std::move(poll)](
+                                              Result<BootstrapRequest::Reply> reply) mutable {
                             // The connection stays open for any call that follows from the reply.
                             const std::unique_ptr<MonitorCall> finished_call =
                                 std::move(monitor_calls_.extract(poll.server.address).mapped());
@@ -125,29 +172,27 @@ void MapTracker::poll_monitor(Poll poll) {
                           }));
 }
 
-// A datagram costs a monitor a small part of a handshake, which it skips for a closed connection.
-// It is not repeated, because the repetitions would queue before the other clients' requests.
-void MapTracker::schedule_seed_request(MonitorCall& call, const Destination& monitor) {
-  const auto is_connected = [this, monitor] {
-    return context_.messenger.get_transport().is_connected(monitor, Channel::Data);
-  };
-  call.seed_timer.start(durations::kSeedRequestDelay, [this, &call, monitor, is_connected] {
-    if (is_connected()) return;
-    // The handshake is late because of this process.
-    if (context_.messenger.get_transport().get_handshake_delay() > 0s)
-      return schedule_seed_request(call, monitor);
-    context_.datagrams.request_seeds(
-        monitor.address, context_.scheduler.get_time(),
-        call.guard.bind([this, is_connected](const datagram::SeedRequest::Reply& reply) {
-          if (routing_map_ || is_connected()) return;
-          RECKON_COUNT_EVENT("client_started_through_seed");
-          const BootstrapRequest::Seed& seed = reply.seeds.front();
-          context_.datagrams.replace_ticket_request({seed.id, seed.address},
-                                                    context_.scheduler.get_time());
-          monitor_calls_.clear();
-          poll_seeds(reply.seeds);
-        }));
-  });
+// A connection would wait in the same queue as the datagram, and delay those of other clients.
+void MapTracker::handle_seed_timeout(MonitorCall& call) {
+  if (!call.seed_sources.empty()) return continue_monitor_call(call);
+  call.seed_timer.start(durations::kMonitorSeedTimeout - durations::kSeedTimeout,
+                        [this, &call] { continue_monitor_call(call); });
+  // Nothing reports that the process of the first monitor has exited.
+  if (!routing_map_ && !waiters_.empty() && !std::exchange(has_asked_second_monitor_, true)) {
+    send_poll(select_server(context_.scheduler.get_time()), /*is_paid=*/false);
+  }
+}
+
+// A monitor skips the handshake of a connection that has been closed.
+void MapTracker::handle_seeds(MonitorCall& call, const std::vector<BootstrapRequest::Seed>& seeds) {
+  if (routing_map_ || (call.connection && context_.messenger.get_transport().is_connected(
+                                              call.monitor, Channel::Data))) {
+    return;
+  }
+  RECKON_COUNT_EVENT("client_started_through_seed");
+  has_received_seeds_ = true;
+  monitor_calls_.clear();
+  poll_seeds(seeds);
 }
 
 void MapTracker::poll_seeds(const std::vector<BootstrapRequest::Seed>& seeds) {
@@ -198,12 +243,15 @@ void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply
 void MapTracker::poll_through_monitor(const Destination& monitor, NodeId node) {
   RECKON_COUNT_EVENT("client_poll_relayed");
   ++context_.counters.map_poll_count;
-  std::unique_ptr<MonitorCall>& call = monitor_calls_[monitor.address];
-  call = std::make_unique<MonitorCall>(context_, monitor);
+  // The previous call may be the only user of the connection.
+  const MonitorConnection connection(context_.messenger.get_transport(),
+                                     context_.monitor_use_counts, monitor);
+  MonitorCall& call = create_monitor_call(monitor);
+  open_connection(call);
   call_through_relay(
       context_.messenger, monitor, node, stamp_.epoch, GetMapRequest{stamp_}, {kPollCallTimeout},
-      call->guard.bind([this, poll = Poll{monitor, context_.scheduler.get_time(), stamp_.epoch}](
-                           const Result<ReplyHeader>& reply) mutable {
+      call.guard.bind([this, poll = Poll{monitor, context_.scheduler.get_time(), stamp_.epoch}](
+                          const Result<ReplyHeader>& reply) mutable {
         monitor_calls_.erase(poll.server.address);
         if (reply) return handle_poll_reply(poll, *reply);
         handle_poll_error(poll, reply.error());

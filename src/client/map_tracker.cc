@@ -193,6 +193,7 @@ void MapTracker::stop_polling() {
   wait_start_time_.reset();
   monitor_reply_count_ = 0;
   seeds_ = std::vector<BootstrapRequest::Seed>();
+  has_received_seeds_ = has_asked_second_monitor_ = false;
   poll_timer_.cancel();
   budget_waiter_.unlink();
 }

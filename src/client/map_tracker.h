@@ -76,14 +76,18 @@ class MapTracker {
 
   // A call to a monitor, which its destruction cancels.
   struct MonitorCall {
-    MonitorCall(ClientContext& context, const Destination& monitor)
-        : connection(context.messenger.get_transport(), context.monitor_use_counts, monitor),
-          start_time(context.scheduler.get_time()),
-          seed_timer(context.scheduler) {}
+    MonitorCall(Scheduler& scheduler, Destination server)
+        : monitor(std::move(server)), start_time(scheduler.get_time()), seed_timer(scheduler) {}
 
-    MonitorConnection connection;
+    const Destination monitor;
     const MonotonicTime start_time;
+    // The servers to ask for seeds before the monitor gets a connection, last first.
+    std::vector<Address> seed_sources;
     Timer seed_timer;
+    bool has_asked_monitor = false;
+    // Until it is sent.
+    std::optional<Poll> poll;
+    std::optional<MonitorConnection> connection;
     LifetimeGuard guard;
   };
 
@@ -101,8 +105,13 @@ class MapTracker {
   void poll_on_connection(Poll poll);
   void handle_node_reply(Poll& poll, const Result<ReplyHeader>& reply);
   void poll_monitor(Poll poll);
-  // Asks `monitor` by datagram for storage nodes, unless `call` soon has its connection.
-  void schedule_seed_request(MonitorCall& call, const Destination& monitor);
+  // Replaces any other call to `monitor`.
+  MonitorCall& create_monitor_call(const Destination& monitor);
+  void open_connection(MonitorCall& call);
+  // Asks the next of `call.seed_sources`, or else sends `call.poll`.
+  void continue_monitor_call(MonitorCall& call);
+  void handle_seed_timeout(MonitorCall& call);
+  void handle_seeds(MonitorCall& call, const std::vector<BootstrapRequest::Seed>& seeds);
   // Asks the first of `seeds` for the map, and then the others in turn.
   void poll_seeds(const std::vector<BootstrapRequest::Seed>& seeds);
   void poll_through_monitor(const Destination& monitor, NodeId node);
@@ -144,6 +153,9 @@ class MapTracker {
   uint32_t monitor_cursor_;
   // Nodes that a monitor has named without a map, and that have not been asked.
   std::vector<BootstrapRequest::Seed> seeds_;
+  // A client whose seeds have failed may have no direct link to any node.
+  bool has_received_seeds_ = false;
+  bool has_asked_second_monitor_ = false;
 
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
   // Set while polls are sent for `waiters_`.

@@ -8,12 +8,16 @@ ClientConfig read_client_config(ConfigReader& reader) {
   ClientConfig config;
   reader.require("monitors");
   reader.read_addresses("monitors", config.monitor_addresses);
+  reader.read_addresses("contact_nodes", config.contact_addresses);
   reader.read_access_key("key", config.key);
   return config;
 }
 
 void add_client_config(ConfigWriter& writer, const ClientConfig& config) {
   writer.add_strings("monitors", config.monitor_addresses);
+  if (!config.contact_addresses.empty()) {
+    writer.add_strings("contact_nodes", config.contact_addresses);
+  }
   writer.start_table("key");
   writer.add_access_key(config.key);
 }

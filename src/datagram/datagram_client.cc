@@ -49,18 +49,18 @@ void DatagramClient::request_ticket(const Destination& server) {
   messenger_.call(server, TicketRequest{}, {kTicketCallTimeout}, guard_.bind(store_ticket));
 }
 
-void DatagramClient::request_seeds(const Address& monitor, Callback<SeedRequest::Reply> on_seeds) {
+void DatagramClient::request_seeds(const Address& server, Callback<SeedRequest::Reply> on_seeds) {
   const AccessKey& key = host_.get_access_key();
   Ticket ticket{.key_id = kSeedKeyId, .key_name = key.name};
   host_.fill_random(ticket.id);
   ticket.secret = derive_seed_secret(ticket.id, key);
-  start_call(std::make_shared<const Ticket>(std::move(ticket)), {.address = monitor},
+  start_call(std::make_shared<const Ticket>(std::move(ticket)), {.address = server},
              build_frame(FrameKind::Request, SeedRequest::kType, 0, SeedRequest{}),
              kTicketCallTimeout,
              [on_seeds = std::move(on_seeds)](const Result<Bytes>& body) mutable {
                if (!body) return;
                Result<SeedRequest::Reply> reply = decode<SeedRequest::Reply>(*body);
-               if (reply && !reply->seeds.empty()) on_seeds(std::move(*reply));
+               if (reply) on_seeds(std::move(*reply));
              });
 }
 

@@ -37,8 +37,9 @@ class DatagramClient {
   // Uses the connection to `server` on Channel::Data.
   void request_ticket(const Destination& server);
 
-  // Asks `monitor` for storage nodes, which needs no ticket. `on_seeds` runs only after a reply.
-  void request_seeds(const Address& monitor, Callback<SeedRequest::Reply> on_seeds);
+  // Asks a monitor or a storage node for seeds, which needs no ticket. `on_seeds` runs only after a
+  // reply.
+  void request_seeds(const Address& server, Callback<SeedRequest::Reply> on_seeds);
 
   // Whether any call has had an authentic reply.
   bool has_received_reply() const { return has_received_reply_; }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "datagram/seed_service.h"
 #include "datagram/ticket_service.h"
 
 namespace reckon::datagram {
@@ -42,6 +43,10 @@ void DatagramServer::handle_datagram(const UdpEndpoint& source, std::string_view
   const std::optional<Fragment> fragment = parse_fragment(datagram);
   if (!fragment) return;
   if (fragment->common.kind != DatagramKind::Request) return options_.handle_reply(datagram);
+  if (fragment->request.ticket_key_id == kSeedKeyId) {
+    return answer_seed_request(host_, options_.key_lookup, source, *fragment,
+                               options_.get_current_map);
+  }
   if (handle_fragment(source, *fragment) || fragment->common.fragment_index > 0) return;
   send_refusal(source, fragment->common.request_id);
 }

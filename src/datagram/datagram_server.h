@@ -4,6 +4,7 @@
 
 #include "datagram/reassembler.h"
 #include "datagram/replay_filter.h"
+#include "map/cluster_map.h"
 #include "protocol/cluster_clock.h"
 #include "rpc/messenger.h"
 
@@ -20,6 +21,8 @@ class DatagramServer final : private FrameSender {
     KeyLookup key_lookup;
     // Gets the replies and refusals that reach the node's port.
     std::function<void(std::string_view)> handle_reply = [](std::string_view /*datagram*/) {};
+    // Supplies the seeds for starting clients. Returns null unless the map is known to be current.
+    std::function<MapPointer()> get_current_map = [] { return nullptr; };
   };
 
   struct Statistics {

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
 #include "common/event_counter.h"
 #include "rpc/frame_builder.h"
 
@@ -9,11 +12,59 @@ namespace reckon::datagram {
 namespace {
 
 // Keeps the cost of a request independent of the number of nodes.
-constexpr int kMaxSeedDrawCount = 16;
-// The handshake queue is briefly empty between two batches of accepted connections.
-constexpr Duration kBacklogLifetime = 100ms;
+constexpr size_t kMaxSeedDrawCount = 16;
+
+SeedRequest::Reply draw_seeds(DatagramHost& host, const ClusterMap& map) {
+  const std::span<const NodeInfo> nodes = map.get_nodes();
+  if (nodes.empty()) return {};
+  std::array<uint8_t, 3 * kMaxSeedDrawCount> random_bytes;
+  host.fill_random(random_bytes);
+  SeedRequest::Reply reply;
+  for (size_t offset = 0;
+       offset < random_bytes.size() && reply.seeds.size() < SeedRequest::kMaxSeedCount;
+       offset += 3) {
+    const NodeInfo& node =
+        nodes[boost::endian::load_little_u24(&random_bytes[offset]) % nodes.size()];
+    if (map.get_liveness(node.id).is_up &&
+        std::ranges::count(reply.seeds, node.id, &BootstrapRequest::Seed::id) == 0) {
+      reply.seeds.push_back({node.id, node.address});
+    }
+  }
+  return reply;
+}
 
 }  // namespace
+
+void answer_seed_request(DatagramHost& host, const KeyLookup& key_lookup, const UdpEndpoint& source,
+                         const Fragment& fragment, absl::FunctionRef<MapPointer()> get_map) {
+  if (fragment.common.kind != DatagramKind::Request || fragment.common.fragment_count != 1 ||
+      fragment.request.ticket_key_id != kSeedKeyId) {
+    return;
+  }
+  const std::shared_ptr<const AccessKey> key = key_lookup(fragment.key_name);
+  if (!key || key->secret.size() != AccessKey::kSecretSize) return;
+  const TicketSecret secret = derive_seed_secret(fragment.request.ticket_id, *key);
+  const std::optional<OpenedFragment> opened = open_fragment(secret, fragment);
+  const std::optional<Frame> request = opened ? parse_message(opened->plaintext) : std::nullopt;
+  if (!request || request->type != SeedRequest::kType) return;
+
+  ReplyFields fields{};
+  host.fill_random(fields.reply_id);
+  const std::string header = build_reply_header(fragment.common.request_id, fields);
+  const size_t request_size = fragment.header.size() + fragment.ciphertext.size();
+  const MapPointer map = get_map();
+  for (SeedRequest::Reply reply = map ? draw_seeds(host, *map) : SeedRequest::Reply();;
+       reply.seeds.pop_back()) {
+    std::optional<SealedMessage> sealed =
+        seal_message(secret, header, build_frame(FrameKind::Reply, SeedRequest::kType, 0, reply),
+                     kMinDatagramSizeLimit);
+    if (sealed && sealed->datagrams.size() <= request_size) {
+      if (!reply.seeds.empty()) RECKON_COUNT_EVENT("datagram_seeds_sent");
+      return host.send_datagrams(source, std::move(sealed->datagrams), sealed->datagram_size);
+    }
+    if (reply.seeds.empty()) return;
+  }
+}
 
 SeedService::SeedService(Scheduler& scheduler, Transport& transport, KeyLookup key_lookup,
                          std::function<MapPointer()> get_map)
@@ -33,48 +84,18 @@ void SeedService::listen(const Address& address) {
 }
 
 void SeedService::handle_datagram(const UdpEndpoint& source, std::string_view datagram) {
-  const MonotonicTime time = scheduler_.get_time();
-  if (transport_.get_handshake_delay() > 0s) backlog_time_ = time;
-  if (backlog_time_ < time - kBacklogLifetime) return;
   const std::optional<Fragment> fragment = parse_fragment(datagram);
-  const MapPointer map = get_map_();
-  if (!map || !fragment || fragment->common.kind != DatagramKind::Request ||
-      fragment->common.fragment_count != 1 || fragment->request.ticket_key_id != kSeedKeyId) {
-    return;
-  }
-  const std::shared_ptr<const AccessKey> key = key_lookup_(fragment->key_name);
-  if (!key || key->secret.size() != AccessKey::kSecretSize) return;
-  const TicketSecret secret = derive_seed_secret(fragment->request.ticket_id, *key);
-  const std::optional<OpenedFragment> opened = open_fragment(secret, *fragment);
-  const std::optional<Frame> request = opened ? parse_message(opened->plaintext) : std::nullopt;
-  if (!request || request->type != SeedRequest::kType) return;
-
-  ReplyFields fields{};
-  host_.fill_random(fields.reply_id);
-  const std::string header = build_reply_header(fragment->common.request_id, fields);
-  for (SeedRequest::Reply reply = draw_seeds(*map); !reply.seeds.empty(); reply.seeds.pop_back()) {
-    std::optional<SealedMessage> sealed =
-        seal_message(secret, header, build_frame(FrameKind::Reply, SeedRequest::kType, 0, reply),
-                     kMinDatagramSizeLimit);
-    if (!sealed || sealed->datagrams.size() > datagram.size()) continue;
-    RECKON_COUNT_EVENT("datagram_seeds_sent");
-    return host_.send_datagrams(source, std::move(sealed->datagrams), sealed->datagram_size);
-  }
+  if (!fragment) return;
+  answer_seed_request(host_, key_lookup_, source, *fragment,
+                      [this] { return accept_client() ? nullptr : get_map_(); });
 }
 
-SeedRequest::Reply SeedService::draw_seeds(const ClusterMap& map) {
-  const std::span<const NodeInfo> nodes = map.get_nodes();
-  SeedRequest::Reply reply;
-  for (int draw_count = 0; draw_count < kMaxSeedDrawCount && !nodes.empty() &&
-                           reply.seeds.size() < SeedRequest::kMaxSeedCount;
-       ++draw_count) {
-    const NodeInfo& node = nodes[scheduler_.generate_random() % nodes.size()];
-    if (map.get_liveness(node.id).is_up &&
-        std::ranges::count(reply.seeds, node.id, &BootstrapRequest::Seed::id) == 0) {
-      reply.seeds.push_back({node.id, node.address});
-    }
-  }
-  return reply;
+// A referred client counts too, so no handshake competes with the datagrams of a lasting burst.
+bool SeedService::accept_client() {
+  const MonotonicTime time = scheduler_.get_time();
+  idle_time_ = std::min(std::max(idle_time_, time) + kInterval / kMaxAcceptedClientCount,
+                        time + 2 * kInterval);
+  return idle_time_ <= time + kInterval && transport_.get_handshake_delay() == 0s;
 }
 
 }  // namespace reckon::datagram

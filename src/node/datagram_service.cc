@@ -1,5 +1,6 @@
 #include "node/datagram_service.h"
 
+#include "protocol/map_age.h"
 #include "protocol/peer_messages.h"
 
 namespace reckon {
@@ -14,7 +15,10 @@ DatagramService::DatagramService(const NodeOptions& options, Messenger& messenge
            .message_types = {PingRequest::kType, GetMapRequest::kType, ReadRequest::kType,
                              MutateRequest::kType, AppendRequest::kType, CommitNotice::kType},
            .key_lookup = std::bind_front(&AccessKeyTable::find_key, &keys),
-           .handle_reply = std::bind_front(&PeerDatagramSender::handle_reply_datagram, &sender_)}) {
+           .handle_reply = std::bind_front(&PeerDatagramSender::handle_reply_datagram, &sender_),
+           .get_current_map = [&maps] {
+             return is_current_map_age(maps.get_max_map_age()) ? maps.get_map() : nullptr;
+           }}) {
   maps.add_listener([this, &options, &maps](const MapPointer& /*map*/) {
     if (!std::exchange(has_started_, true))
       server_.listen(options.listen_address, maps.get_boot_id());

@@ -62,11 +62,16 @@ void DatagramPath::renew_ticket(const Destination& server, MonotonicTime time) {
   if (client_ && client_->is_ticket_due(time)) client_->request_ticket(server);
 }
 
-void DatagramPath::request_seeds(const Address& monitor, MonotonicTime time,
+bool DatagramPath::request_seeds(const Address& server, MonotonicTime time,
                                  Callback<datagram::SeedRequest::Reply> on_seeds) {
-  if (!client_ || seed_request_time_ > time - durations::kSeedRequestDelay) return;
+  if (!client_ || seed_request_time_ > time - durations::kSeedTimeout) return false;
   seed_request_time_ = time;
-  client_->request_seeds(monitor, std::move(on_seeds));
+  client_->request_seeds(
+      server, [this, on_seeds = std::move(on_seeds)](datagram::SeedRequest::Reply reply) mutable {
+        seed_request_time_ = MonotonicTime::min();
+        on_seeds(std::move(reply));
+      });
+  return true;
 }
 
 void DatagramPath::replace_ticket_request(const Destination& server, MonotonicTime time) {

@@ -48,8 +48,9 @@ class DatagramPath {
 
   // Requests a ticket if one is due. The caller is about to use the connection to `server`.
   void renew_ticket(const Destination& server, MonotonicTime time);
-  // As DatagramClient::request_seeds(), but at most once in durations::kSeedRequestDelay.
-  void request_seeds(const Address& monitor, MonotonicTime time,
+  // As DatagramClient::request_seeds(). Returns false, and sends nothing, if datagrams are disabled
+  // or another logical client has just asked.
+  bool request_seeds(const Address& server, MonotonicTime time,
                      Callback<datagram::SeedRequest::Reply> on_seeds);
   // Requests a ticket unless there is one, because an earlier request has been abandoned.
   void replace_ticket_request(const Destination& server, MonotonicTime time);
@@ -88,6 +89,7 @@ class DatagramPath {
   std::optional<MonotonicTime> first_send_time_;
   // Matters only until the first reply.
   bool is_blocked_ = false;
+  // Of the last request for seeds, until that is answered.
   MonotonicTime seed_request_time_ = MonotonicTime::min();
   MonotonicTime next_ping_time_ = MonotonicTime::min();
   Backoff ping_backoff_{500ms, 60s};

@@ -8,7 +8,7 @@
 
 namespace reckon::durations {
 
-// The bound of P9, from which the values up to kSeedRequestDelay follow.
+// The bound of P9, from which the values up to kMonitorSeedTimeout follow.
 inline constexpr Duration kServiceBound = 5s;
 
 // A client without credit transmits once in this interval. The longest search for a path has five
@@ -27,8 +27,10 @@ inline constexpr Duration kOutage = 4 * kStep;
 // A monitor is polled at most once in this interval, unless it serves as a relay.
 inline constexpr Duration kMonitorPollInterval = kServiceBound - kOutage;
 
-// A starting client without a connection to its monitor after this long asks it for storage nodes.
-inline constexpr Duration kSeedRequestDelay = kStep / 10;
+// A starting client asks a second server for seeds after this long.
+inline constexpr Duration kSeedTimeout = kStep / 10;
+// It connects to a monitor that has not answered after this long, since UDP may be blocked.
+inline constexpr Duration kMonitorSeedTimeout = 4 * kSeedTimeout;
 
 // The first back-off.
 inline constexpr Duration kMinRetryDelay = 4ms;

@@ -1,6 +1,7 @@
 #include "simulation/load/open_loop_load.h"
 
 #include <ostream>
+#include <set>
 
 #include "simulation/checks/convergence.h"
 
@@ -35,9 +36,14 @@ OpenLoopLoad::OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, doubl
       role_(role),
       start_time_(cluster.get_time()) {
   while (clients_.size() < client_count) clients_.push_back(add_client());
-  cluster.get_network().add_frame_observer([send_count = send_count_](const SentFrame& sent) {
-    if (sent.source->get_name().starts_with("client")) ++*send_count;
-  });
+  cluster.get_network().add_frame_observer(
+      [send_count = send_count_,
+       started_clients = std::set<const SimulatedMachine*>()](const SentFrame& sent) mutable {
+        if (!sent.source->get_name().starts_with("client")) return;
+        const bool is_first_seed_request = sent.frame.type == datagram::SeedRequest::kType &&
+                                           started_clients.insert(sent.source).second;
+        if (!is_first_seed_request) ++*send_count;
+      });
 }
 
 std::shared_ptr<OpenLoopLoad::Client> OpenLoopLoad::add_client() {

@@ -51,7 +51,8 @@ class OpenLoopLoad {
   Duration get_time() const { return cluster_.get_time() - start_time_; }
   LoadSummary summarize_interval(Duration start_time, Duration end_time) const;
   size_t get_success_count() const { return success_count_; }
-  // Returns the requests of any type that the clients have sent.
+  // Returns the requests of any type that the clients have sent, after the SeedRequest with which
+  // each one starts.
   size_t get_send_count() const { return *send_count_; }
   double get_sends_per_success() const;
 

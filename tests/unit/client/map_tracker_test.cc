@@ -59,6 +59,10 @@ TEST_F(MapTrackerTest, DiscardsALateReplyToAHedgedStartupRequest) {
 TEST_F(MapTrackerTest, ReplyFromOneMonitorCancelsTheRequestToAnother) {
   SimulatedProcess& silent_monitor = simulation.add_machine("absent").start_process();
   ASSERT_TRUE(silent_monitor.get_transport().listen("absent:7000", find_test_key));
+  silent_monitor
+      .create_object<datagram::SeedService>(silent_monitor, silent_monitor.get_transport(),
+                                            find_test_key, [] { return nullptr; })
+      .listen("absent:7000");
   size_t request_count = 0;
   size_t disconnect_count = 0;
   silent_monitor.get_messenger().register_handler<BootstrapRequest>(

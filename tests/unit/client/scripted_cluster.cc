@@ -19,6 +19,10 @@ ScriptedClusterTest::ScriptedClusterTest() {
 void ScriptedClusterTest::start_monitor() {
   SimulatedProcess& monitor = simulation.add_machine("monitor").start_process();
   EXPECT_TRUE(monitor.get_transport().listen("monitor:7000", find_test_key));
+  monitor
+      .create_object<datagram::SeedService>(monitor, monitor.get_transport(), find_test_key,
+                                            [] { return nullptr; })
+      .listen("monitor:7000");
   monitor.get_messenger().add_disconnect_listener(
       [this](ConnectionId) { ++closed_monitor_connection_count; });
   monitor.get_messenger().register_handler<BootstrapRequest>(
