@@ -34,7 +34,12 @@ ReplicaSummary summarize_replica(Store& store, PgId pg, bool may_block) {
                          .truncated_through = state.truncated_through,
                          .former_ends = state.former_ends,
                          .corrupt_versions = list_corrupt_versions(store, pg, may_block),
-                         .locator_count = store.get_contents(pg).locator_digest.version_count};
+                         .locator_digest = store.get_contents(pg).locator_digest};
+  // After a restart, the last locators that have committed may still be pending here.
+  for (const LogEntry& entry : state.pending) {
+    if (entry.outcome != MutationOutcome::Applied || !entry.object.info.is_coded()) continue;
+    summary.locator_digest += ShardId::from_locator(entry.object.info).get_digest();
+  }
   for (const auto& [id, stage] : state.stages) {
     summary.stages.push_back(
         {id, stage.predecessor, {stage.committed, stage.get_end()}, stage.former_ends});
@@ -76,6 +81,21 @@ Task<void> add_shard_sets(ShardStore& shards, InventoryPage& page) {
   }
 }
 
+Task<void> summarize_shard_sets(Store& store, std::vector<PgId> sets,
+                                Responder<SummarizeShardSetsRequest::Reply> responder) {
+  // Concurrent, because each waits for the store's next sync.
+  TaskScope scope;
+  std::map<PgId, Future<ShardSetContents>> fetches;
+  for (const PgId set : sets)
+    fetches[set] = start_task(scope, store.get_shards().fetch_contents(set));
+  SummarizeShardSetsRequest::Reply summaries;
+  for (const auto& [set, fetch] : fetches) {
+    const ShardSetContents contents = co_await fetch;
+    summaries[set] = {store.get_store_id(), contents.digest, contents.corrupt_count};
+  }
+  responder.send_reply(summaries);
+}
+
 }  // namespace
 
 StoreReporter::StoreReporter(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
@@ -91,6 +111,10 @@ StoreReporter::StoreReporter(const NodeOptions& options, Scheduler& scheduler, M
       {Role::Monitor}, [&store](const SummarizeReplicasRequest& request, const auto& responder) {
         responder.send_reply(
             {store.get_store_id(), summarize_replicas(store, request.pgs, /*may_block=*/false)});
+      });
+  messenger.register_handler<SummarizeShardSetsRequest>(
+      {Role::Monitor}, [this](SummarizeShardSetsRequest request, const auto& responder) {
+        summary_tasks_.spawn(summarize_shard_sets(store_, std::move(request.sets), responder));
       });
 }
 

@@ -42,6 +42,7 @@ class StoreReporter {
   // Spares check_rebuild_number() a scan of the store for every heartbeat.
   mutable uint64_t checked_rebuild_number_ = 0;
   TaskScope tasks_;
+  TaskScope summary_tasks_;
 };
 
 }  // namespace reckon

@@ -5,6 +5,7 @@
 
 #include "common/erasure_profile.h"
 #include "protocol/pg_record.h"
+#include "protocol/version_digest.h"
 #include "protocol/witness.h"
 
 namespace reckon {
@@ -46,8 +47,8 @@ struct ReplicaSummary {
   ActivationEnds former_ends;
   // Contains the current versions that the store has found corrupt.
   RangeSet corrupt_versions;
-  // The current versions that are erasure-coded.
-  uint64_t locator_count = 0;
+  // As in PgContents, plus the locators among the pending entries.
+  VersionDigest locator_digest;
 
   bool is_valid() const { return pending.after <= pending.through; }
 

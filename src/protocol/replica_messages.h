@@ -17,4 +17,21 @@ struct SummarizeReplicasRequest {
   std::vector<PgId> pgs;
 };
 
+struct ShardSetSummary {
+  StoreId store_id;
+  // Includes the corrupt shards.
+  VersionDigest digest;
+  uint64_t corrupt_count = 0;
+};
+
+// The same for shard sets, at feature level 5.
+struct SummarizeShardSetsRequest {
+  static constexpr MessageType kType{334};
+  using Reply = std::map<PgId, ShardSetSummary>;
+
+  std::vector<PgId> sets;
+
+  bool is_valid() const { return std::ranges::all_of(sets, &PgId::is_shard_set); }
+};
+
 }  // namespace reckon

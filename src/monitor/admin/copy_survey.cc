@@ -1,5 +1,6 @@
 #include "monitor/admin/copy_survey.h"
 
+#include "monitor/admin/slot_survey.h"
 #include "monitor/node_caller.h"
 #include "monitor/pg_records/pg_health.h"
 #include "protocol/replica_messages.h"
@@ -22,6 +23,19 @@ bool has_intact_log(const PgRecord& record, const ReplicaSummary& replica) {
          replica.list_intact_ranges().get_missing({record.writable.start_after, end}).is_empty();
 }
 
+void record_locators(CopySurvey& survey, StoreId store_id, const ReplicaSummary& replica) {
+  const Activation& activation = survey.records.at(replica.pg).writable;
+  const SurveyedLocators locators{replica.locator_digest,
+                                  activation.find_member(store_id) != nullptr &&
+                                      replica.has_whole_log(activation.id) &&
+                                      replica.claims.get_prefix_end() >= activation.start_after};
+  const auto get_rank = [](const SurveyedLocators& entry) {
+    return std::pair(entry.has_whole_history, entry.digest.version_count);
+  };
+  SurveyedLocators& best = survey.locators[replica.pg];
+  if (get_rank(locators) > get_rank(best)) best = locators;
+}
+
 // Reduces the holder on node `id` in each of `pgs` to what it confirms. Returns whether that is
 // everything.
 Task<bool> verify_holder(const MonitorContext& context, CopySurvey& survey, NodeId id,
@@ -39,6 +53,7 @@ Task<bool> verify_holder(const MonitorContext& context, CopySurvey& survey, Node
     for (const ReplicaSummary& replica : reply->replicas) {
       if (!unverified_pgs.contains(replica.pg)) continue;
       PgRecord& record = survey.records.at(replica.pg);
+      if (survey.slot_tables.contains(replica.pg)) record_locators(survey, node.store_id, replica);
       if (record.writable.find_member(node.store_id) && !has_intact_log(record, replica)) continue;
       unverified_pgs.erase(replica.pg);
       RangeSet& ranges =
@@ -56,60 +71,16 @@ Task<bool> verify_holder(const MonitorContext& context, CopySurvey& survey, Node
   co_return is_verified;
 }
 
-// Marks as incomplete the slots of `table` that `slots` does not confirm.
-void reduce_slot_table(CopySurvey& survey, SlotTable& table, const SlotSurvey& slots) {
-  for (size_t index = 0; index < table.slots.size(); ++index) {
-    Slot& slot = table.slots[index];
-    if (slots.table_version == table.version && slots.intact_slots.contains(index)) {
-      survey.asked_nodes.insert(slot.holders.front().node_id);
-      continue;
-    }
-    slot.is_complete = false;
-    const auto [node_id, store_id] = slot.holders.front();
-    if (is_store_up(*survey.map, node_id, store_id)) survey.unverified_nodes.insert(node_id);
-  }
-}
-
-// Reduces the table of each of `pgs` to what `primary` confirms.
-Task<bool> verify_slots(const MonitorContext& context, CopySurvey& survey,
-                        std::optional<NodeId> primary, std::vector<PgId> pgs) {
-  bool has_answered = primary.has_value();
-  for (std::span<const PgId> rest = pgs; !rest.empty();) {
-    const std::span<const PgId> page = rest.first(std::min(rest.size(), kMaxSummaryCount));
-    rest = rest.subspan(page.size());
-    SurveySlotsRequest::Reply slots_by_pg;
-    if (has_answered) {
-      SurveySlotsRequest request{{page.begin(), page.end()}};
-      const Destination node{*primary, survey.map->find_node(*primary)->address};
-      auto reply = co_await call_node(context, node, std::move(request),
-                                      {2 * context.options.probe_timeout, Channel::Control});
-      has_answered = reply.has_value();
-      if (reply) slots_by_pg = std::move(*reply);
-    }
-    for (const PgId pg : page)
-      reduce_slot_table(survey, survey.slot_tables.at(pg), slots_by_pg[pg]);
-  }
-  co_return has_answered;
-}
-
-std::optional<NodeId> find_up_primary(const ClusterMap& map, const PgRecord& record) {
-  const std::vector<Member>& members = record.get_latest_activation().members;
-  if (members.empty() || !is_store_up(map, members[0].node_id, members[0].store_id)) return {};
-  return members[0].node_id;
-}
-
 }  // namespace
 
 Task<CopySurvey> survey_copies(const MonitorContext& context, std::set<NodeId> node_ids) {
   CopySurvey survey{context.state.get_map()};
   std::map<NodeId, std::vector<PgId>> pgs_by_node;
-  std::map<std::optional<NodeId>, std::vector<PgId>> coded_pgs_by_primary;
   const auto is_selected = [&](const auto& holder) { return node_ids.contains(holder.node_id); };
   co_await context.scan_pg_records(survey.map, [&](PgId pg, const PgRecord& record) {
     const SlotTable* const table = context.state.get_slot_tables().find_table(pg);
     if (std::ranges::any_of(list_slot_holders(table), is_selected)) {
       survey.slot_tables.emplace_hint(survey.slot_tables.end(), pg, *table);
-      coded_pgs_by_primary[find_up_primary(*survey.map, record)].push_back(pg);
     } else if (std::ranges::none_of(record.holders, is_selected)) {
       return;
     }
@@ -126,16 +97,11 @@ Task<CopySurvey> survey_copies(const MonitorContext& context, std::set<NodeId> n
   for (auto& [id, pgs] : pgs_by_node) {
     calls.emplace(id, start_task(scope, verify_holder(context, survey, id, std::move(pgs))));
   }
-  std::vector<Future<bool>> slot_calls;
-  slot_calls.reserve(coded_pgs_by_primary.size());
-  for (auto& [primary, pgs] : coded_pgs_by_primary) {
-    slot_calls.push_back(start_task(scope, verify_slots(context, survey, primary, std::move(pgs))));
-  }
-  for (const Future<bool>& call : slot_calls) std::ignore = co_await call;
   for (const auto& [id, call] : calls) {
     survey.asked_nodes.insert(id);
     if (!co_await call) survey.unverified_nodes.insert(id);
   }
+  co_await survey_slots(context, survey);
   for (const NodeId id : node_ids) {
     survey.asked_nodes.erase(id);
     survey.unverified_nodes.erase(id);

@@ -4,8 +4,15 @@
 // have now. A pg record only says what they had.
 
 #include "monitor/monitor_context.h"
+#include "protocol/version_digest.h"
 
 namespace reckon {
+
+struct SurveyedLocators {
+  VersionDigest digest;
+  // The replica is a member with the whole history.
+  bool has_whole_history = false;
+};
 
 struct CopySurvey {
   // In effect when the survey began.
@@ -14,9 +21,10 @@ struct CopySurvey {
   // that are up in `map` keep only their intact ranges. One that is silent, or a member without its
   // whole log, is removed.
   std::map<PgId, PgRecord> records;
-  // The table of each pg that has a shard set on a selected node. A slot stays complete only if the
-  // primary has found it intact.
+  // The table of each pg that has a shard set on a selected node. See survey_slots().
   std::map<PgId, SlotTable> slot_tables;
+  // For those pgs, the most complete replica that has answered.
+  std::map<PgId, SurveyedLocators> locators;
   // The nodes whose holders were reduced or removed.
   std::set<NodeId> unverified_nodes;
   // The other nodes that were asked, or whose shards count.

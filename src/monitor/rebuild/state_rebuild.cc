@@ -368,7 +368,7 @@ uint64_t count_locators(std::span<const ReportedReplica> replicas, const Activat
   uint64_t locator_count = 0;
   for (const ReportedReplica& replica : replicas) {
     if (activation.find_member(replica.store_id) == nullptr) continue;
-    locator_count = std::max(locator_count, replica.summary->locator_count);
+    locator_count = std::max(locator_count, replica.summary->locator_digest.version_count);
   }
   return locator_count;
 }

@@ -36,7 +36,7 @@ class SlotRebuild : public testing::Test {
     survivor_.history.lineages.emplace_back();
     for (uint32_t id = 0; id < 3; ++id) {
       ReplicaSummary replica{
-          .pg = kPg, .activation = kActivation, .pending = {5, 5}, .locator_count = 5};
+          .pg = kPg, .activation = kActivation, .pending = {5, 5}, .locator_digest = {5}};
       replica.claims.add({0, 5});
       replica.intact_claims = replica.claims;
       pages_[id].replicas.push_back(replica);
