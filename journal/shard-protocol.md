@@ -97,7 +97,7 @@ The simulator must check these, and the model's invariants after every step.
 
 | Subject | Rule |
 |---|---|
-| `monitor recover` | Reported sets become holders of incomplete slots. A store that returns later is added as a former holder. A pg with reported shards never starts empty, and none of them is collected. |
+| `monitor recover` | Reported sets become holders of incomplete slots. A store that missed the rebuild cannot join. A pg with reported shards never starts empty, and none of them is collected. |
 | Split | A vote refuses a key outside the pg's hash range. |
 | Relabelled hosts and racks | They can break the limits of an existing table. Status must say so until the slots have moved. |
 | Disputes | `restore_key` needs k shards. |
@@ -111,6 +111,5 @@ no file. The first adds `protocol/slot_messages.h` and the second `protocol/shar
 
 | Package | Work | Files, under `src/` |
 |---|---|---|
-| Monitors and commands | The pool's profile, minimum age and size; tables in the replicated state; assignment, confirmed reads and updates; status, `ok-to-stop`, `lost`, `drain` and `remove` through `assess_redundancy()` and `check_profile_fits()`; `monitor recover`; alerts | `monitor/`, `map/`, `cli/`, `protocol/{slot_*,redundancy.*,cluster_status.*,rebuild.h}`, `node/store_reporter.*` |
 | Holders and reads | Write, read, list, digest and erase requests; the drop and its fence; each member's table; the coded reader, with length limits applied first and the wait reported; a cache of decoded records; `node extract`; copy pages sized by stored bytes; `detect_restriction` | `pg/shards/{shard_service,shard_set_dropper,slot_table_cache,coded_reader}.*`, `protocol/{shard_messages.h,object_settings.*}`, the rest of `node/`, `pg/host/`, `pg/holders/copy_page.*`, `erasure/`, `store/` |
 | Shard task | The four jobs, their votes and the condition on `sequence`; pacing; disputes; the simulator's checks, scenarios and mutations | `pg/shards/{shard_task,record_encoder,shard_collector,slot_repairer,slot_verifier}.*`, `pg/{peering,write,collection,scrub}/`, `pg/holders/version_confirmation.*`, `protocol/{client,confirmation}_messages.*`, and `tests/simulation/` |
