@@ -1,20 +1,23 @@
 """Space and gets of `video-real` objects in a replicated pool and in an erasure-coded one.
 
-Both pools are in one cluster, and their gets alternate. `*_cpu_us` and the disk counters are per get.
+Both pools are in one cluster, and their runs alternate. `*_cpu_us` and the disk counters are per
+operation.
 """
 
 import argparse
 import time
-from contextlib import nullcontext
-from dataclasses import dataclass
+from contextlib import nullcontext, suppress
+from dataclasses import dataclass, replace
 
 from benchmarks.data_path.measurement import (
     CsvPrinter, Load, Row, preload_objects, run_timed_phase, summarize_interval,
 )
 from benchmarks.data_path.systems import Reckon
 from harness.local_cluster import LocalCluster
+from harness.processes import wait_until
 
 CODED_POOL = "coded"
+YOUNG_SHARE = 0.05
 # Longer than the time for which the garbage of a segment must be stable.
 STABLE_DISK_USE_S = 30
 CACHE_OPTIONS = ("store.object_cache_size", "store.large_object_cache_size",
@@ -45,8 +48,8 @@ class CodingBenchmark:
 
     def make_load(self, pool: str) -> Load:
         return Load("video-real", size_bytes=None, object_count=self.options.objects,
-                    ops_per_s=self.options.rate, duration_s=self.options.duration,
-                    extra_arguments=("--pool", pool))
+                    concurrency=128, ops_per_s=self.options.rate,
+                    duration_s=self.options.duration, extra_arguments=("--pool", pool))
 
     def sum_metric(self, name: str) -> float:
         return sum(self.cluster.read_metric(node, name) for node in self.cluster.nodes)
@@ -55,10 +58,8 @@ class CodingBenchmark:
         """Counts the blocks of every file in the nodes' directories."""
         total_bytes = 0
         for path in self.system.directory.glob("node-*/**/*"):
-            try:
+            with suppress(FileNotFoundError):
                 total_bytes += 512 * path.stat().st_blocks
-            except FileNotFoundError:
-                continue
         return total_bytes
 
     def get_coded_pool(self) -> Row:
@@ -69,18 +70,32 @@ class CodingBenchmark:
         self.cluster.run_cli("pool", "create", CODED_POOL, "--pgs=256")
         preload_objects(command)
         self.cluster.run_cli("pool", "set", CODED_POOL, "--erasure-code", self.code,
-                             "--encode-after=1s")
+                             "--encode-after=1s", "--min-coded-size", self.options.min_coded_size)
         start_time = time.monotonic()
         while not (pool := self.get_coded_pool())["coded_bytes"] or pool["pending_encode_bytes"]:
             time.sleep(0.2)
         row = {"encoding_s": time.monotonic() - start_time}
-        if self.options.space:
-            self.wait_for_stable_disk_use()
-            size_bytes = self.get_coded_pool()["size_bytes"]
-            live_bytes = self.sum_metric("reckon_store_live_bytes")
-            row |= {"size_mib": size_bytes / 2**20, "live_per_byte": live_bytes / size_bytes,
-                    "disk_per_live": self.measure_disk_bytes() / live_bytes}
-        self.printer.print_row(row, code=self.code)
+        self.printer.print_row(row | self.measure_space() if self.options.space else row,
+                               code=self.code)
+
+    def measure_space(self) -> Row:
+        """`used_per_live` omits the spare segment files, which count as free space."""
+        self.wait_for_stable_disk_use()
+        coded_pool = self.get_coded_pool()
+        live_bytes = self.sum_metric("reckon_store_live_bytes")
+        row = {"size_mib": coded_pool["size_bytes"] / 2**20,
+               "disk_per_live": self.measure_disk_bytes() / live_bytes,
+               "used_per_live": self.sum_metric("reckon_store_used_bytes") / live_bytes,
+               "live_per_byte": live_bytes / coded_pool["size_bytes"]}
+        self.cluster.run_cli("pool", "set", CODED_POOL, "--encode-after=1d")
+        young_count = round(self.options.objects * YOUNG_SHARE / (1 - YOUNG_SHARE))
+        young_load = replace(self.make_load(CODED_POOL), object_count=young_count)
+        preload_objects(young_load.get_command(self.system))
+        wait_until(lambda: self.get_coded_pool()["object_count"]
+                   == coded_pool["object_count"] + young_count, "the young objects")
+        size_bytes = self.get_coded_pool()["size_bytes"]
+        return row | {"young_share": 1 - coded_pool["size_bytes"] / size_bytes,
+                      "with_young": self.sum_metric("reckon_store_live_bytes") / size_bytes}
 
     def wait_for_stable_disk_use(self) -> None:
         disk_bytes, change_time = self.measure_disk_bytes(), time.monotonic()
@@ -106,6 +121,8 @@ class CodingBenchmark:
         commands = {pool: self.make_load(pool).get_command(self.system)
                     for pool in ("default", CODED_POOL)}
         self.convert_pool(commands[CODED_POOL])
+        if self.options.runs == 0:
+            return
         preload_objects(commands["default"])
         self.compare_gets(commands, "healthy")
         if not self.options.fault:
@@ -122,8 +139,9 @@ def main() -> None:
     parser.add_argument("--code", choices=LAYOUTS, default="8+3")
     parser.add_argument("--workload", choices=("get", "video-real"), default="get",
                         help="uniform whole gets, or the skewed mix with writes and ranges")
-    parser.add_argument("--objects", type=int, default=6000, help="in each pool")
-    parser.add_argument("--rate", type=int, default=1500, help="gets a second")
+    parser.add_argument("--objects", type=int, default=4000, help="in each pool")
+    parser.add_argument("--rate", type=int, default=800, help="operations a second; 0 saturates")
+    parser.add_argument("--min-coded-size", default="256KiB")
     parser.add_argument("--duration", type=int, default=4, help="seconds of each run")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--cached", action="store_true", help="keep the nodes' caches")

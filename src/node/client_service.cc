@@ -68,7 +68,7 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
   if (request.renews_reader_lease) {
     pg_host_->get_context().reader_leases.renew_lease(pg, request.key);
   }
-  pg_host_->read_object(
+  pg_host_->read_object_for_reply(
       pg, std::move(request.key), request.range,
       [this, pg, key_hash, is_chunk, fence_time, content_range = request.content_range,
        start_time = scheduler_.get_time(),

@@ -44,7 +44,8 @@ Task<ByteChain> ContentReader::read_chunks(PgHost& host, PgId pg, std::vector<Ch
                                            uint64_t size_bytes) {
   std::vector<Future<Result<StoredObject>>> reads;
   for (ChunkRange& chunk : chunks) {
-    host.read_object(pg, std::move(chunk.key), chunk.range, reads.emplace_back().get_callback());
+    host.read_object_for_reply(pg, std::move(chunk.key), chunk.range,
+                               reads.emplace_back().get_callback());
   }
   ByteChain content;
   for (const auto& read : reads) {

@@ -12,6 +12,7 @@ from harness.gateway import Gateway
 from harness.load import Load
 from harness.local_cluster import LocalCluster
 from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
+from test_erasure_coding import MIB, enable_coding, wait_until_coded
 from test_format_fixtures import RestoredCluster, check_objects
 
 ROOT = Path(__file__).parents[2]
@@ -217,6 +218,38 @@ def test_upgrade_from_the_previous_release(start_cluster, load_release):
     check_downgrade_is_refused(cluster, load, previous, RECKON)
     roll_and_check([], RECKON)
     assert load.stop_and_check()["error_count"] == 0
+
+
+def test_clients_of_the_previous_release_read_coded_objects(start_coding_cluster):
+    cluster = start_coding_cluster("--racks=7", node_count=7)
+    gateway = Gateway(cluster, program=PREVIOUS_RECKON)
+    s3 = gateway.create_client()
+    objects = {"inline": os.urandom(700_001), "chunked": os.urandom(3 * MIB)}
+    for key, content in objects.items():
+        s3.put_object(Bucket="default", Key=key, Body=content)
+
+    def run_previous_cli(*arguments):
+        return run_command(PREVIOUS_RECKON, *arguments, "--config", cluster.config_path).stdout
+
+    def describe_objects():
+        return ([run_previous_cli("stat", f"default/{key}", "--json") for key in objects],
+                run_previous_cli("list", "default", "--json"),
+                s3.list_objects_v2(Bucket="default")["Contents"])
+
+    description = describe_objects()
+    enable_coding(cluster)
+    wait_until_coded(cluster, objects.values())
+    assert describe_objects() == description
+    for key, content in objects.items():
+        assert run_previous_cli("get", f"default/{key}", "-") == content
+        response = s3.get_object(Bucket="default", Key=key, Range="bytes=1000-600000")
+        assert response["Body"].read() == content[1000:600_001]
+        s3.put_object_acl(Bucket="default", Key=key, ACL="private")
+        assert s3.get_object(Bucket="default", Key=key)["Body"].read() == content
+    wait_until_coded(cluster, objects.values())
+    for key in objects:
+        assert gateway.send_signed_request("PUT", f"/default/{key}", b"next").status == 200
+        assert run_previous_cli("get", f"default/{key}", "-") == b"next"
 
 
 def test_unfinalized_cluster_is_refused_while_it_runs_and_opened_once_it_stops(start_cluster):

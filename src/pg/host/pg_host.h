@@ -32,8 +32,8 @@ class PgHost {
   //
   // Returns content, also of a coded record, whose info is then as it was first written. The data
   // may have a DeferredCheck, so it must only be sent in a reply.
-  void read_object(PgId id, std::string key, ByteRange range,
-                   Callback<Result<StoredObject>> on_done) {
+  void read_object_for_reply(PgId id, std::string key, ByteRange range,
+                             Callback<Result<StoredObject>> on_done) {
     read_record(id, std::move(key), range, RecordForm::Content, std::move(on_done));
   }
   // Returns the record as it is stored, so the data of a coded one is its locator.

@@ -31,7 +31,7 @@ class CodedReaderTest : public ShardNodeFixture {
 
   Result<StoredObject> read_clip(ByteRange range = {}) {
     const Future<Result<StoredObject>> read;
-    get_host().read_object(pg_, make_object_key("clip"), range, read.get_callback());
+    get_host().read_object_for_reply(pg_, make_object_key("clip"), range, read.get_callback());
     return simulation_.wait_for(read);
   }
 
