@@ -25,25 +25,41 @@ Cost: 3 bytes in an object's record and index row, and 9 in a tombstone's.
 | `write_time` alone | A change of the ACL or the tags keeps it, so an upload would undo a later change to private. |
 | The compared floor, which was 5 s old when it was raised | Already used. It covers only older versions, and outages of under 5 s. |
 | A tolerance for open connections, as before | An abandoned write behind a proxy replaces a later one, which is worse than a 503 whose retry succeeds. |
-| Store samples of the watermark with the kernel's boot id and monotonic time | Would work for a restart without a reboot, and for versions older than the last sample. It needs a new record in the store's log, or a file that each node rewrites several times a second, also on a full disk. It was not built. |
 | One such time for the whole node, as the end of its last process | Does not validate itself: after a downgrade or a restored file, later writes would seem older than they are. |
 | The version of the first read | Already used if that read was answered before the restart. The writes that fail had no answer. |
 | A refused connection, as proof that a member had already stopped | A firewall or a proxy refuses too, while the pg serves other gateways. |
 | Ages from the monitors | They learn a watermark only once in `node.purge_interval`, and a node that is marked down may still run. |
 
+## Saved watermarks
+
+That left a key that was written up to 8 s before the request, such as a live playlist, and every new key in a pg that had ever purged a tombstone.
+
+Each node now keeps the file `commit-times`. For each pg it has the watermarks of 0, 1 and 8 s ago, and it is rewritten every 100 ms while they change.
+The time of the save is there by two clocks. The next process uses the monotonic one if the kernel's boot id and the time namespace are the same, and otherwise the expiry clock, less its margin.
+
+"This pg had committed through S by then" stays true, so the file needs no sync, and an old, torn or missing one only gives less. A sample is used only
+if the store id and the pg's activation are those of the save, and only for entries that the store had when it was opened.
+
+A reboot takes longer than the gateway's timeout of 10 s. The writes that still wait at its end arrived long after the last save, so the coarse clock suffices for them.
+
+| Option | Why not |
+|---|---|
+| A time in each group commit of the log | Exact, and survives a power loss. But it changes the log's format, and a checkpoint would have to carry the samples too. |
+| A file in `/dev/shm` | Needs no boot id, but outlives a removed node. |
+| Only the latest watermark | In a busy pg it is as new as the crash, and the gateway's margin for drift is 5% of the wait. |
+
 ## Open
 
 These writes are still refused, which changes nothing and acknowledges nothing:
 
-- The key was written up to about 8 s before the request, or before feature level 5. A finer clock would only shorten that: the time of the
-  write and that of the arrival are on different hosts, and no process that saw both is left.
-- The key has no row, its pg has purged a tombstone, and the outage or the gateway's pause exceeds 3 s. After a purge, nothing shows which key a
-  tombstone had. So for a pause, an execution in which the key was deleted after the upload's arrival equals one in which another key was. For an
-  outage, the time of the purge floor in the pg record would help. It was not built, because a restarted node cannot prove that its first reading of the
-  clock follows that time, and the waiting writes arrive before its second.
+- The key was written in the last 100 ms before all members crashed, or the file was not written: on a full disk, or in the last 30 s before a power loss.
+  After a power loss, a new key is affected only if its pg has purged a tombstone of that time.
+- The key has no row, and during a pause of the gateway its pg has purged a tombstone that may be from after the arrival. After a purge, nothing shows which key a
+  tombstone had, so an execution in which the key was deleted equals one in which another key was.
 
 ## Test
 
-`OverlappingWrites.*RestartOfAllMembers`, in which `PutOfARecentKeySurvivesARestartOfAllMembers` is the expected failure.
+`OverlappingWrites.*RestartOfAllMembers`, `OverlappingWrites.ClosedUpload*` and `PurgedDeletion.*`. The expected failure is
+`OverlappingWrites.PutOfAKeyThatWasWrittenDirectlyBeforeTheCrashOfAllMembersSurvives`. The random simulation runs without the file.
 
-**Independent review.** By reading, the fix is safe, also when the expiry clock goes back. The rest is unbuilt, not impossible: the stored samples above would cover a recent key, such as a live playlist, unless the host reboots.
+**Independent review.** By reading, the stored write times are safe, also when the expiry clock goes back. The saved watermarks have had no review.

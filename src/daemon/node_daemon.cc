@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <csignal>
+#include <fstream>
 
 #include "daemon/contact_checker.h"
 #include "daemon/daemon_runtime.h"
@@ -157,6 +158,15 @@ std::string get_host_name() {
   return system.nodename;
 }
 
+// The clock starts again with each boot, and a time namespace shifts it.
+std::string read_monotonic_clock_id() {
+  std::string boot_id;
+  std::string offsets;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  std::getline(std::ifstream("/proc/self/timens_offsets"), offsets, '\0');
+  return boot_id.empty() ? "" : boot_id + offsets;
+}
+
 // Validates the arguments before the node creates anything on disk.
 Result<NodeConfig> build_config(const NodeArguments& arguments) {
   Result<NodeConfig> config =
@@ -169,6 +179,7 @@ Result<NodeConfig> build_config(const NodeArguments& arguments) {
   node.zone = arguments.daemon.zone.value_or("");
   node.rack = arguments.rack;
   node.host = arguments.host.value_or(get_host_name());
+  node.monotonic_clock_id = read_monotonic_clock_id();
   node.weight = std::lround(arguments.weight * kUnitWeight);
   const Result<MountPoint> mount_point = find_mount_point(arguments.daemon);
   RECKON_RETURN_IF_ERROR(mount_point);

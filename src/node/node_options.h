@@ -22,6 +22,9 @@ struct NodeOptions {
   // The name of the access key that the transport presents.
   std::string key_name;
   MountPoint mount_point;
+  // Processes that have the same value share their monotonic clock. If it is empty, the node has no
+  // CommitTimeFile.
+  std::string monotonic_clock_id;
   // See StoreReport.
   bool has_quarantine = false;
   // 16.16 fixed point. It applies only when the node first joins the cluster.

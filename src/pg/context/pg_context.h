@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "pg/context/append_pacer.h"
+#include "pg/context/commit_times.h"
 #include "pg/context/expiry_rules.h"
 #include "pg/context/node_services.h"
 #include "pg/context/peering_pacer.h"
@@ -46,6 +47,8 @@ struct PgContext {
   RequestId last_request_id{.client_id = scheduler.generate_random()};
   // Returns Replica::get_min_age(), or 0 for a pg that this node does not have.
   std::function<Duration(PgId, Sequence)> get_observed_age;
+  // What earlier processes recorded. It applies only to entries that precede this process.
+  absl::flat_hash_map<PgId, CommitTimes> restored_commit_times;
 
   // For a mutation that this node makes on its own behalf.
   RequestId make_request_id() {

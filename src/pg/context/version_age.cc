@@ -37,6 +37,10 @@ Duration measure_min_write_age(PgContext& context, const Replica& replica, const
                                                : replica.get_max_purge_floor();
   Duration age = replica.get_min_write_age(sequence);
   // The other bounds survive a restart.
+  if (const auto restored = context.restored_commit_times.find(replica.get_pg());
+      restored != context.restored_commit_times.end() && replica.precedes_process(sequence)) {
+    age = std::max(age, restored->second.get_min_age(sequence, context.scheduler.get_time()));
+  }
   if (sequence <= replica.get_record().compared_floor) {
     age = std::max(age, context.options.min_tombstone_age);
   }

@@ -225,7 +225,60 @@ TEST_F(OverlappingWrites, PutOfAnUnchangedKeySurvivesARestartOfAllMembers) {
 TEST_F(OverlappingWrites, PutOfARecentKeySurvivesARestartOfAllMembers) {
   expect_success(kPut);
   cluster.run_for(1s);
-  const std::string error_code = send_put_across_restart();
+  EXPECT_EQ(send_put_across_restart(), "");
+  EXPECT_EQ(read_object(), "earlier");
+}
+
+TEST_F(OverlappingWrites, ClosedUploadOfARecentKeyInABusyPgSurvivesTwoRestartsOfAllMembers) {
+  expect_success(kPut);
+  for (int index = 0; index < 40; ++index) {
+    put_value(a, std::to_string(index), "value");
+    cluster.run_for(50ms);
+  }
+  const Duration arrival_time = cluster.get_time();
+  for (int count = 0; count < 2; ++count) {
+    crash_nodes({a, b, c});
+    cluster.run_for(1s);
+    start_nodes({a, b, c});
+    wait_for_activation({a, b, c});
+    cluster.run_for(300ms);
+  }
+  const Duration delay = cluster.get_time() - arrival_time;
+  EXPECT_EQ(send_upload(make_upload("streamed", {1, delay, delay})), "");
+  EXPECT_EQ(read_object(), "streamed");
+}
+
+TEST_F(OverlappingWrites, ClosedUploadDoesNotReplaceALaterWriteThatTheNodesSaved) {
+  for (const Duration outage : {1s, 20s}) {
+    for (const bool reboots : {false, true}) {
+      expect_success({"PUT", kPath, {}, {}, "initial"});
+      cluster.run_for(10s);
+      const Duration arrival_time = cluster.get_time();
+      cluster.run_for(30ms);
+      put_value(a, "object", "later");
+      cluster.run_for(2s);
+      crash_nodes({a, b, c});
+      cluster.run_for(outage);
+      for (SimulatedNode& node : Nodes{a, b, c})
+        node.get_options().monotonic_clock_id += reboots ? "+" : "";
+      start_nodes({a, b, c});
+      wait_for_activation({a, b, c});
+      const Duration delay = cluster.get_time() - arrival_time;
+      EXPECT_EQ(send_upload(make_upload("abandoned", {1, delay, delay})), "ServiceUnavailable");
+      EXPECT_EQ(read_object(), "later");
+    }
+  }
+}
+
+TEST_F(OverlappingWrites, PutOfAKeyThatWasWrittenDirectlyBeforeTheCrashOfAllMembersSurvives) {
+  expect_success(kPut);
+  const Duration arrival_time = cluster.get_time() + 500ms;
+  crash_nodes({a, b, c}, CrashMode::PowerLoss);
+  cluster.run_for(1s);
+  start_nodes({a, b, c});
+  wait_for_activation({a, b, c});
+  const Duration delay = cluster.get_time() - arrival_time;
+  const std::string error_code = send_upload(make_upload("streamed", {1, delay, delay}));
   EXPECT_EQ(send_upload(earlier_put), "") << "a retry";
   expect_known_bug("S3-25", [&] { EXPECT_EQ(error_code, ""); });
 }

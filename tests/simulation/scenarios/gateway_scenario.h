@@ -26,7 +26,7 @@ inline std::string get_element(const std::string& xml, const std::string& name) 
 
 class GatewayWrites : public Scenario {
  protected:
-  explicit GatewayWrites(void (*change_options)(ClusterOptions&) = set_chunk_size)
+  explicit GatewayWrites(void (*change_options)(ClusterOptions&) = set_default_options)
       : Scenario(change_options) {
     AccessKey key = make_test_key(Role::Gateway);
     key.pool_rights.clear();
@@ -37,7 +37,10 @@ class GatewayWrites : public Scenario {
     cluster.run_for(1s);
   }
 
-  static void set_chunk_size(ClusterOptions& options) { options.client.chunk_size = 100; }
+  static void set_default_options(ClusterOptions& options) {
+    options.client.chunk_size = 100;
+    options.node.monotonic_clock_id = "first boot";
+  }
 
   S3Reply send_call(const S3Call& call) {
     return cluster.wait_for(gateways.back().send_call(call));

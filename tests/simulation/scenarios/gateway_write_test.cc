@@ -130,7 +130,10 @@ TEST_F(StreamingUploads, FinishAlthoughLaterReadsOvertakeTheFirst) {
 class PurgedDeletion : public StreamingUploads {
  protected:
   PurgedDeletion()
-      : StreamingUploads([](ClusterOptions& options) { options.node.pg.purge_interval = 1s; }) {}
+      : StreamingUploads([](ClusterOptions& options) {
+          options.node.pg.purge_interval = 1s;
+          options.node.monotonic_clock_id = "first boot";
+        }) {}
 
   void delete_and_purge(const std::string& key = "object") {
     expect_success({.method = "DELETE", .path = "/default/" + key});
@@ -220,6 +223,32 @@ TEST_F(PurgedDeletion, DoesNotCancelAnUploadThatArrivesDuringARestartOfTheNodes)
     node.start();
   }
   EXPECT_EQ(send_upload(make_upload("streamed", {1, 3s, 3s})), "");
+}
+
+TEST_F(PurgedDeletion, OfAnotherKeyDoesNotCancelAnUploadThatWaitsForALongOutage) {
+  for (const bool reboots : {false, true}) {
+    delete_and_purge("other");
+    crash_nodes({a, b, c});
+    cluster.run_for(20s);
+    for (SimulatedNode& node : Nodes{a, b, c})
+      node.get_options().monotonic_clock_id += reboots ? "+" : "";
+    start_nodes({a, b, c});
+    wait_for_activation({a, b, c});
+    EXPECT_EQ(send_upload(make_upload("streamed", {1, 9s, 9s})), "") << "reboots=" << reboots;
+    expect_success(kDelete);
+  }
+}
+
+TEST_F(PurgedDeletion, BeforeARestartOfTheNodesCancelsAnEarlierUpload) {
+  const Duration arrival_time = cluster.get_time();
+  cluster.run_for(30ms);
+  delete_and_purge();
+  crash_nodes({a, b, c});
+  start_nodes({a, b, c});
+  wait_for_activation({a, b, c});
+  const Duration delay = cluster.get_time() - arrival_time;
+  EXPECT_EQ(send_upload(make_upload("abandoned", {1, delay, delay})), "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "NoSuchKey");
 }
 
 TEST_F(PurgedDeletion, FailsAnEarlierFence) {
