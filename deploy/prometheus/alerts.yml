@@ -80,6 +80,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses puts. Delete objects or add nodes."
 
+      - alert: ReckonPoolFilling
+        expr: >
+          sum by (pool) (reckon_node_pool_bytes) / (max by (pool) (reckon_pool_quota_bytes) > 0) > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Pool {{ $labels.pool }} uses {{ $value | humanizePercentage }} of its quota."
+
+      - alert: ReckonPoolFull
+        expr: max by (pool) (reckon_pool_full) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Pool {{ $labels.pool }} refuses puts. Delete objects or raise its quota."
+
       - alert: ReckonScrubOverdue
         # Twice the default store.scrub_interval.
         expr: reckon_store_scrub_age_seconds > 14 * 86400

@@ -28,6 +28,17 @@ void add_node_counts(MetricSet& metrics, const ClusterMap& map) {
   }
 }
 
+void add_quota_metrics(MetricSet& metrics, const ClusterMap& map) {
+  for (const PoolInfo& pool : map.get_pools()) {
+    metrics.add_gauge("reckon_pool_quota_bytes", "The pool's quota, or 0.", pool.quota_bytes,
+                      {{"pool", pool.name}});
+  }
+  for (const PoolInfo& pool : map.get_pools()) {
+    metrics.add_gauge("reckon_pool_full", "1 if the pool refuses puts because of its quota.",
+                      pool.has_reached_quota, {{"pool", pool.name}});
+  }
+}
+
 void add_pg_metrics(MetricSet& metrics, const PgSummary& pgs) {
   for (const PgState state : kPgStates) {
     metrics.add_gauge("reckon_cluster_pgs", "Placement groups, by state.", pgs.get_count(state),
@@ -65,6 +76,7 @@ void add_monitor_metrics(MetricSet& metrics, const Monitor& monitor) {
   metrics.add_gauge("reckon_cluster_held_down_nodes", "Nodes held down because they flap.",
                     statistics.held_down_node_count);
   add_node_counts(metrics, *map);
+  add_quota_metrics(metrics, *map);
   if (statistics.is_healthy) {
     metrics.add_gauge("reckon_cluster_healthy", "1 if the health is ok.", *statistics.is_healthy);
     metrics.add_gauge("reckon_cluster_warnings", "Warnings in the status.",

@@ -134,6 +134,28 @@ void add_shard_metrics(MetricSet& metrics, const PgHost& pg_host) {
                     reader.get_cached_bytes());
 }
 
+// Each pg has one primary, so the sum over all nodes counts it once.
+void add_pool_metrics(MetricSet& metrics, const PgHost& pg_host) {
+  const PgContext& context = pg_host.get_context();
+  std::map<std::string, ObjectUsage> usage_by_pool;
+  for (const PgId pg : context.store.list_pgs()) {
+    const PoolInfo* const pool = context.map->find_pool(pg.pool);
+    if (pool == nullptr || !pg_host.is_primary(pg)) continue;
+    const PgContents contents = context.store.get_contents(pg);
+    usage_by_pool[pool->name] +=
+        {contents.usage.object_count, contents.usage.size_bytes + contents.upload_bytes};
+  }
+  for (const auto& [name, usage] : usage_by_pool) {
+    metrics.add_gauge("reckon_node_pool_objects", "Objects in the pgs of this primary.",
+                      usage.object_count, {{"pool", name}});
+  }
+  for (const auto& [name, usage] : usage_by_pool) {
+    metrics.add_gauge("reckon_node_pool_bytes",
+                      "Size of the objects and uploads in the pgs of this primary.",
+                      usage.size_bytes, {{"pool", name}});
+  }
+}
+
 void add_node_metrics(MetricSet& metrics, const StorageNode& node, bool is_serving) {
   metrics.add_gauge("reckon_node_serving", "1 if the node is up and its disk responds.",
                     is_serving);
@@ -146,6 +168,7 @@ void add_node_metrics(MetricSet& metrics, const StorageNode& node, bool is_servi
                       pg_host->count_assigned_pgs());
     metrics.add_gauge("reckon_node_peering_pgs", "Placement groups that this primary is peering.",
                       pg_host->count_peering_pgs());
+    add_pool_metrics(metrics, *pg_host);
     add_shard_metrics(metrics, *pg_host);
   }
   add_client_metrics(metrics, node.get_client_statistics());

@@ -116,3 +116,23 @@ tests:
           - {labels: '{alertname="ReckonDiskFull"}', value: 1}
           - {labels: '{alertname="ReckonScrubOverdue"}', value: 1}
           - {labels: '{alertname="ReckonCorruptObjects"}', value: 1}
+
+  - name: pool alerts add up the nodes, and ignore a pool without a quota
+    interval: 1m
+    input_series:
+      - {series: reckon_monitor_leader, values: 1x20}
+      - {series: 'reckon_node_pool_bytes{pool="filling",instance="n0"}', values: 45x20}
+      - {series: 'reckon_node_pool_bytes{pool="filling",instance="n1"}', values: 45x20}
+      - {series: 'reckon_node_pool_bytes{pool="half",instance="n0"}', values: 50x20}
+      - {series: 'reckon_node_pool_bytes{pool="unlimited",instance="n0"}', values: 50x20}
+      - {series: 'reckon_pool_quota_bytes{pool="filling"}', values: 100x20}
+      - {series: 'reckon_pool_quota_bytes{pool="half"}', values: 100x20}
+      - {series: 'reckon_pool_quota_bytes{pool="unlimited"}', values: 0x20}
+      - {series: 'reckon_pool_full{pool="filling"}', values: 0x20}
+      - {series: 'reckon_pool_full{pool="full"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, pool) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ReckonPoolFilling",pool="filling"}', value: 1}
+          - {labels: '{alertname="ReckonPoolFull",pool="full"}', value: 1}

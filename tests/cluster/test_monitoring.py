@@ -130,6 +130,22 @@ def test_exported_metrics_are_those_in_the_manual_and_cover_the_alert_rules(clus
     assert gateway_names - daemon_names == read_names("docs/s3.md") - daemon_names
 
 
+def test_metrics_have_the_usage_and_the_quota_of_each_pool(cluster):
+    def sum_metric(name):
+        scrapes = "".join(fetch_path(cluster, daemon, "/metrics")[1] for daemon in cluster.daemons)
+        return sum(map(float, re.findall(rf'\nreckon_{name}{{pool="default"}} (\S+)', scrapes)))
+
+    sizes = [3 << 20, *range(10)]
+    for index, size_bytes in enumerate(sizes):
+        cluster.put_object(str(index), bytes(size_bytes))
+    wait_until(lambda: sum_metric("node_pool_objects") == len(sizes), "the object count")
+    assert sum_metric("node_pool_bytes") == sum(sizes)
+    assert (sum_metric("pool_quota_bytes"), sum_metric("pool_full")) == (0, 0)
+    cluster.run_cli("pool", "set", "default", "--quota=1MiB")
+    wait_until(lambda: sum_metric("pool_full") == 1, "the pool to be full")
+    assert sum_metric("pool_quota_bytes") == 1 << 20
+
+
 def test_metrics_count_client_requests(cluster):
     cluster.put_object("clip", b"frames")
     primary = cluster.locate_replicas("clip")[0]
