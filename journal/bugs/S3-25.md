@@ -34,7 +34,7 @@ Cost: 3 bytes in an object's record and index row, and 9 in a tombstone's.
 
 That left a key that was written up to 8 s before the request, such as a live playlist, and every new key in a pg that had ever purged a tombstone.
 
-Each node now keeps the file `commit-times`. For each pg it has the watermarks of 0, 1 and 8 s ago, and it is rewritten every 100 ms while they change.
+Each node now keeps the file `commit-times`. For each pg it has the last watermark and those of 0.5, 1, 2, 4 and 8 s before it, and it is rewritten every 100 ms while they change.
 The time of the save is there by two clocks. The next process uses the monotonic one if the kernel's boot id and the time namespace are the same, and otherwise the expiry clock, less its margin.
 
 "This pg had committed through S by then" stays true, so the file needs no sync, and an old, torn or missing one only gives less. A sample is used only
@@ -46,6 +46,7 @@ A reboot takes longer than the gateway's timeout of 10 s. The writes that still 
 |---|---|
 | A time in each group commit of the log | Exact, and survives a power loss. But it changes the log's format, and a checkpoint would have to carry the samples too. |
 | A file in `/dev/shm` | Needs no boot id, but outlives a removed node. |
+| Ages that count from the save | Built first. The next process then replaced them all with the last one, so a second restart lost them. |
 | Only the latest watermark | In a busy pg it is as new as the crash, and the gateway's margin for drift is 5% of the wait. |
 
 ## Open

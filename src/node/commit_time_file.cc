@@ -11,9 +11,9 @@ namespace {
 
 constexpr const char* kCommitTimeFileName = "commit-times";
 constexpr uint32_t kCommitTimeFormatVersion = 1;
-// The last watermark of a busy pg is new. The older samples cover a gateway's margin for clock
-// drift and the margin of the expiry clock.
-constexpr Duration kSavedSampleAges[] = {8s, 1s, 0s};
+// These count from the last watermark, which in a busy pg is as new as the crash. The older samples
+// cover a gateway's margin for clock drift and the margin of the expiry clock.
+constexpr Duration kSavedSampleAges[] = {8s, 4s, 2s, 1s, 500ms, 0s};
 
 // An older and longer record may remain behind this one.
 Result<void> write_commit_time_record(FileSystem& file_system, const Bytes& record) {
@@ -90,8 +90,10 @@ CommitTimeFile::Contents CommitTimeFile::build_contents(const PgContext& context
   for (const auto& [pg, history] : histories_) {
     std::vector<Sample>& samples =
         contents.pgs.emplace_back(PgSamples{pg, history.activation}).samples;
+    const Duration idle_time =
+        history.times.get_min_age(history.times.get_watermark_at(time), time);
     for (const Duration age : kSavedSampleAges) {
-      const Sequence committed = history.times.get_watermark_at(time - age);
+      const Sequence committed = history.times.get_watermark_at(time - idle_time - age);
       if (committed > (samples.empty() ? 0 : samples.back().committed)) {
         samples.push_back({committed, history.times.get_min_age(committed, time)});
       }

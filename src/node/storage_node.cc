@@ -39,6 +39,7 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
 Result<void> StorageNode::start() {
   RECKON_RETURN_IF_ERROR(witness_.load_state(file_system_));
   clock_.advance_time(witness_.get_cluster_time());
+  commit_time_file_.load_samples(store_);
   const Result<MapUpdate> saved_map = map_file_.load_map();
   RECKON_RETURN_IF_ERROR(saved_map);
   RECKON_RETURN_IF_ERROR(monitors_.add_report_addresses(*saved_map));
@@ -240,6 +241,7 @@ void StorageNode::handle_map(const MapPointer& map) {
     NodeServices& services = *this;
     pg_host_ = std::make_unique<PgHost>(get_member(), options_.pg, scheduler_, messenger_, store_,
                                         services);
+    commit_time_file_.start_saving(pg_host_->get_context());
     clients_.attach_pg_host(*pg_host_);
     chunk_collector_.emplace(*pg_host_);
     expiry_service_.emplace(*pg_host_);

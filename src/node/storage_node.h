@@ -2,6 +2,7 @@
 
 #include "node/access_key_table.h"
 #include "node/client_service.h"
+#include "node/commit_time_file.h"
 #include "node/datagram_service.h"
 #include "node/feature_level_file.h"
 #include "node/heartbeat_sender.h"
@@ -28,7 +29,7 @@ namespace reckon {
 class StorageNode final : private NodeServices, private HeartbeatSender::Handler {
  public:
   // The referenced objects outlive the node. `file_system` is the node's directory, which the store
-  // may share; the node keeps only the files "witness" and "cluster-map" in it.
+  // may share; the node keeps only the files "witness", "cluster-map" and "commit-times" in it.
   StorageNode(NodeOptions options, Scheduler& scheduler, Transport& transport,
               FileSystem& file_system, Store& store);
 
@@ -125,6 +126,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   ClientService clients_;
   DatagramService datagrams_{options_, messenger_, maps_, clock_, keys_};
   std::unique_ptr<PgHost> pg_host_;
+  CommitTimeFile commit_time_file_{file_system_, options_.monotonic_clock_id};
   std::optional<ChunkCollector> chunk_collector_;
   std::optional<ExpiryService> expiry_service_;
   std::optional<ObjectExpirer> object_expirer_;
