@@ -6,6 +6,7 @@ namespace reckon {
 namespace {
 
 constexpr Duration kPingTimeout = 1s;
+constexpr int kMaxAveragedReadCount = 8;
 
 uint16_t get_second(MonotonicTime time) { return time.time_since_epoch() / 1s; }
 
@@ -106,7 +107,9 @@ void DatagramPath::record_connection_reply(NodeId node, MonotonicTime send_time)
 }
 
 void DatagramPath::record_read_size(uint64_t size_bytes) {
-  large_read_share_ += ((size_bytes > datagram::kMaxDataSize ? 1 : 0) - large_read_share_) / 8;
+  averaged_read_count_ = std::min(averaged_read_count_ + 1, kMaxAveragedReadCount);
+  const double sample = size_bytes > datagram::kMaxDataSize ? 1 : 0;
+  large_read_share_ += (sample - large_read_share_) / averaged_read_count_;
 }
 
 }  // namespace reckon

@@ -93,8 +93,9 @@ class DatagramPath {
   MonotonicTime seed_request_time_ = MonotonicTime::min();
   MonotonicTime next_ping_time_ = MonotonicTime::min();
   Backoff ping_backoff_{500ms, 60s};
-  // A moving mean.
+  // A moving mean, in which the latest read has a weight of 1 / `averaged_read_count_`.
   double large_read_share_ = 0;
+  int averaged_read_count_ = 0;
 };
 
 }  // namespace reckon

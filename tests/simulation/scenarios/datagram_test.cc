@@ -71,7 +71,7 @@ TEST_F(Datagrams, ReaderOfLargeObjectsSkipsThem) {
     cluster.run_for(1s);
     EXPECT_EQ(get_object().value().data.size(), datagram::kMaxDataSize + 1);
   }
-  EXPECT_EQ(count_datagram_calls(), 3);
+  EXPECT_EQ(count_datagram_calls(), 1);
 }
 
 TEST_F(Datagrams, LostReplyIsRecoveredWithoutAConnection) {
