@@ -7,7 +7,7 @@ target_link_libraries(reckon_overload_simulator PRIVATE reckon_simulation_checks
 set_target_properties(reckon_overload_simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                            ${PROJECT_BINARY_DIR})
 
-add_executable(reckon_flap_simulator flap_simulator/main.cc open_loop_load.cc)
+add_executable(reckon_flap_simulator flap_simulator/copy_meter.cc flap_simulator/main.cc open_loop_load.cc)
 target_link_libraries(reckon_flap_simulator PRIVATE reckon_simulation_checks CLI11::CLI11)
 set_target_properties(reckon_flap_simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                        ${PROJECT_BINARY_DIR})

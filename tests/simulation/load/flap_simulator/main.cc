@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "common/event_counter.h"
+#include "simulation/load/flap_simulator/copy_meter.h"
 #include "simulation/load/open_loop_load.h"
 #include "simulation/load/shared_disk.h"
 
@@ -21,6 +22,9 @@ struct FlapOptions {
   size_t client_count = 4;
   double rate = 10'000;
   double write_fraction = 0.1;
+  uint64_t object_count = 0;
+  size_t object_kib = 4;
+  double link_mbit = 0;
   SimulatedCpuOptions cpu{.core_count = 26};
   bool has_shared_monitor_cores = false;
   bool has_separate_machines = false;
@@ -42,6 +46,7 @@ struct FlapOptions {
   bool is_peering_lazy = false;
   bool prints_events = false;
 
+  double get_link_bytes_per_second() const { return link_mbit * 1e6 / 8; }
   bool has_slow_nodes() const { return fault.ends_with("slow"); }
 };
 
@@ -56,6 +61,7 @@ ClusterOptions make_cluster_options(const FlapOptions& flap) {
                                      .stall_probability = flap.stall_probability},
                          .disk = {.max_latency = flap.max_sync_ms * 1ms},
                          .store = kLoadStoreOptions};
+  if (flap.link_mbit > 0) options.network.tcp.emplace();
   if (flap.zone_count > 0) options.pool.failure_domain = FailureDomain::Zone;
   options.node.pg.purge_interval = flap.purge_seconds * 1s;
   options.node.pg.idle_peering_interval = flap.idle_peering_ms * 1ms;
@@ -105,6 +111,28 @@ void start_flapping(SimulatedCluster& cluster, const FlapOptions& flap) {
   cluster.schedule_event(period, [&] { start_flapping(cluster, flap); });
 }
 
+void limit_node_links(SimulatedCluster& cluster, double bytes_per_second) {
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    node.get_machine().set_link(std::make_shared<SimulatedLink>(
+        SimulatedLinkOptions{.packets_per_second = 1e6, .bytes_per_second = bytes_per_second}));
+  }
+}
+
+// Kills a rack, and declares it lost once its pgs have substitutes.
+Task<void> destroy_rack(SimulatedCluster& cluster, std::optional<CopyMeter>& meter) {
+  std::set<NodeId> node_ids;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (node.get_options().rack != "rack0") continue;
+    node.crash();
+    node_ids.insert(node.get_id());
+  }
+  co_await sleep_for(cluster.get_admin_process(), 6s);
+  meter.emplace(cluster);
+  const auto result =
+      co_await cluster.call_admin(ChangeNodesRequest{NodeAction::DeclareLost, node_ids});
+  RECKON_ASSERT(result, "{}", result.error().message);
+}
+
 // Drains a rack for the first half of each period.
 Task<void> repeat_drains(SimulatedCluster& cluster, Duration period) {
   std::set<NodeId> node_ids;
@@ -151,17 +179,23 @@ void run_flap(const FlapOptions& flap) {
   RECKON_ASSERT(measure_convergence_time(cluster, 5min), "the new cluster did not converge");
   if (flap.shared_sync_rate > 0) share_disk_among_nodes(cluster, flap.shared_sync_rate);
   OpenLoopLoad load(cluster, flap.client_count, flap.write_fraction);
+  if (flap.object_count > 0) load.preload_objects(flap.object_count, flap.object_kib * kKiB);
+  if (flap.link_mbit > 0) limit_node_links(cluster, flap.get_link_bytes_per_second());
+  std::optional<CopyMeter> copies(cluster);
   const SimulatedCpu& cpu = *cluster.get_nodes().back().get_machine().get_cpu();
   const size_t core_count =
       flap.has_separate_machines ? flap.machine_core_count : flap.cpu.core_count;
   const unsigned end_second = flap.warmup_seconds + flap.duration_seconds;
   std::map<std::string, uint64_t> event_counts;
   std::vector<std::string> details;
-  TaskScope drain_task;
+  TaskScope admin_task;
   for (unsigned second = 0; second < end_second; ++second) {
     if (second == flap.warmup_seconds) start_flapping(cluster, flap);
     if (second == flap.warmup_seconds && flap.fault == "drain") {
-      drain_task.spawn(repeat_drains(cluster, flap.period_seconds * 1s));
+      admin_task.spawn(repeat_drains(cluster, flap.period_seconds * 1s));
+    }
+    if (second == flap.warmup_seconds && flap.fault == "destroy") {
+      admin_task.spawn(destroy_rack(cluster, copies));
     }
     if (second == (flap.fault == "slow" ? 0 : flap.warmup_seconds) && flap.has_slow_nodes()) {
       select_slow_nodes(cluster, flap, /*index=*/0);
@@ -185,7 +219,8 @@ void run_flap(const FlapOptions& flap) {
             << " marked_down=" << get_event_counts()["monitor_node_marked_down"]
             << " marked_slow=" << get_event_counts()["monitor_node_marked_slow"]
             << " waited_for_peering=" << get_event_counts()["pg_request_waited_for_peering"]
-            << " copied_pages=" << get_event_counts()["pg_page_copied"] << '\n';
+            << " copied_pages=" << get_event_counts()["pg_page_copied"] << '\n'
+            << copies->format_summary(flap.get_link_bytes_per_second()) << '\n';
 }
 
 int run_program(int argument_count, char** arguments) {
@@ -193,11 +228,12 @@ int run_program(int argument_count, char** arguments) {
   app.option_defaults()->always_capture_default();
   FlapOptions flap;
   app.add_option("--seed", flap.seed);
-  app.add_option(
-         "--fault", flap.fault,
-         "Pauses, kills or drains a rack, pauses the monitor leader, or slows down a fixed or "
-         "moving tenth of the nodes")
-      ->check(CLI::IsMember({"pause", "kill", "drain", "election", "slow", "moving-slow", "none"}));
+  app.add_option("--fault", flap.fault,
+                 "Pauses, kills, drains or destroys a rack, pauses the monitor leader, or slows "
+                 "down a fixed or "
+                 "moving tenth of the nodes")
+      ->check(CLI::IsMember(
+          {"pause", "kill", "drain", "destroy", "election", "slow", "moving-slow", "none"}));
   app.add_option("--nodes", flap.node_count)->check(CLI::Range(4, 1000));
   app.add_option("--racks", flap.rack_count)->check(CLI::Range(4, 1000));
   app.add_option("--zones", flap.zone_count, "A pause or kill then hits the leader's whole zone")
@@ -206,6 +242,9 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--clients", flap.client_count)->check(CLI::PositiveNumber);
   app.add_option("--rate", flap.rate, "Operations per second")->check(CLI::PositiveNumber);
   app.add_option("--write-fraction", flap.write_fraction)->check(CLI::Range(0.0, 1.0));
+  app.add_option("--objects", flap.object_count, "Preloaded; the load then uses only these");
+  app.add_option("--object-kib", flap.object_kib, "Their size")->check(CLI::Range(1, 1024));
+  app.add_option("--link-mbit", flap.link_mbit, "Of each node, after the preload; 0 for no limit");
   app.add_option("--cores", flap.cpu.core_count, "Of all nodes together")
       ->check(CLI::PositiveNumber);
   auto* const shared = app.add_flag("--shared", flap.has_shared_monitor_cores,
