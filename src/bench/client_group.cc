@@ -23,6 +23,7 @@ ClientGroup::ConnectionPool::ConnectionPool(EventLoop& loop, const BenchOptions&
       context(loop, messenger,
               {.monitor_addresses = options.cluster.monitor_addresses,
                .contact_addresses = options.cluster.contact_addresses,
+               .zone = options.cluster.zone,
                .reads_only_from_primary = options.reads_only_from_primary,
                .uses_datagrams = options.uses_datagrams}) {}
 

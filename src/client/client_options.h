@@ -11,6 +11,8 @@ struct ClientCoreOptions {
   std::vector<Address> monitor_addresses;
   // Of any storage nodes. A starting client asks one of them for seeds before it asks a monitor.
   std::vector<Address> contact_addresses;
+  // If not empty, reads go to a member in this zone first.
+  std::string zone;
   // Sends every read to the primary, which saves a replica's query when the key has a pending
   // write. Off, because reads then stall with the primary and a hot key loads one node. Turn it on
   // only to repeat the comparison in journal/read-paths.md.

@@ -83,8 +83,10 @@ class ReadOperation final : public Operation {
       context.record_read_size(std::max(length, result.content.size()), request_.range.length);
       return std::exchange(on_done_, nullptr)(std::move(result));
     }
-    if (result.is_hot && !request_.is_for_fence)
+    // The clients of different zones already read from different members.
+    if (result.is_hot && !request_.is_for_fence && context.options.zone.empty()) {
       member_selector_ = context.scheduler.generate_random();
+    }
     auto* const repetition = new ReadOperation(
         router_, std::move(pool_), get_location(), member_selector_, std::move(request_),
         {get_remaining_time(), was_pipelined_ ? Channel::Bulk : Channel::Data}, length,
@@ -300,7 +302,10 @@ void RequestRouter::send_read(std::string_view pool, ReadRequest request, CallOp
         get_context().hot_keys.is_hot(key_hash)) {
       member_selector = get_context().scheduler.generate_random();
     }
-    member_selector = avoid_long_queue(*session_, get_pg(*pool_info, key_hash), member_selector);
+    const PgId pg = get_pg(*pool_info, key_hash);
+    member_selector = session_->map_tracker.get_routing_map()->prefer_zone(
+        pg, member_selector, get_context().options.zone);
+    member_selector = avoid_long_queue(*session_, pg, member_selector);
   }
   const size_t expected_size_bytes = std::min<uint64_t>(
       request.range.length,

@@ -38,6 +38,19 @@ ReplicaSet RoutingMap::get_read_order(PgId pg, uint64_t selector) const {
   return members;
 }
 
+uint64_t RoutingMap::prefer_zone(PgId pg, uint64_t selector, std::string_view zone) const {
+  if (zone.empty()) return selector;
+  const ReplicaSet target_set = get_target_set(pg);
+  for (size_t offset = 0; offset < target_set.size(); ++offset) {
+    const size_t index = (selector % target_set.size() + offset) % target_set.size();
+    if (map_->find_node(target_set[index])->zone == zone &&
+        map_->is_eligible(target_set[index], Eligibility::UpAndIn)) {
+      return index;
+    }
+  }
+  return selector;
+}
+
 bool RoutingMap::is_substitute(PgId pg, NodeId member) const {
   return std::ranges::count(get_target_set(pg), member) == 0;
 }

@@ -22,6 +22,9 @@ class RoutingMap {
   // Returns the replica set in the order in which to try reads. `selector` picks the first member.
   // Substitutes come last, because they hold only recent writes.
   ReplicaSet get_read_order(PgId pg, uint64_t selector) const;
+  // Returns the first selector from `selector` on that picks a target in `zone` which can serve, or
+  // else `selector`.
+  uint64_t prefer_zone(PgId pg, uint64_t selector, std::string_view zone) const;
   bool is_substitute(PgId pg, NodeId member) const;
 
  private:

@@ -9,6 +9,7 @@ ClientConfig read_client_config(ConfigReader& reader) {
   reader.require("monitors");
   reader.read_addresses("monitors", config.monitor_addresses);
   reader.read_addresses("contact_nodes", config.contact_addresses);
+  reader.read("zone", config.zone);
   reader.read_access_key("key", config.key);
   return config;
 }
@@ -18,6 +19,7 @@ void add_client_config(ConfigWriter& writer, const ClientConfig& config) {
   if (!config.contact_addresses.empty()) {
     writer.add_strings("contact_nodes", config.contact_addresses);
   }
+  if (!config.zone.empty()) writer.add_string("zone", config.zone);
   writer.start_table("key");
   writer.add_access_key(config.key);
 }

@@ -16,6 +16,8 @@ struct ClientConfig {
   std::vector<Address> monitor_addresses;
   // Only `name` and `secret` are stored, because the cluster decides the role and rights of a key.
   AccessKey key;
+  // The optional top-level key `zone`: the availability zone in which a client or gateway runs.
+  std::string zone;
   // The optional array `contact_nodes`; see ClientCoreOptions::contact_addresses.
   std::vector<Address> contact_addresses;
 };

@@ -52,6 +52,7 @@ LogOptions read_log_options(ConfigReader& reader) {
 DaemonConfig read_daemon_config(ConfigReader& reader, Role role) {
   DaemonConfig config{.connection = read_client_config(reader), .log = read_log_options(reader)};
   config.connection.key.role = role;
+  if (!config.connection.zone.empty()) reader.reject("zone", "is for clients; pass --zone instead");
   read_choice(reader, "disk.backend", config.disk.backend,
               {{"io_uring", DiskBackend::IoUring}, {"threads", DiskBackend::Threads}});
   return config;

@@ -13,7 +13,8 @@ struct ClientLoop {
              size_t helper_thread_factor = 1)
       : event_loop(4 * helper_thread_factor),
         transport(event_loop, config.key, {.max_connection_count = max_connection_count}),
-        context(event_loop, messenger, {config.monitor_addresses, config.contact_addresses}) {
+        context(event_loop, messenger,
+                {config.monitor_addresses, config.contact_addresses, config.zone}) {
     event_loop.get_io_threads().set_max_thread_count(3 * helper_thread_factor);
   }
 

@@ -135,6 +135,48 @@ TEST_F(ListingInAZoneFailure, MakesNoPeeringUrgent) {
   cluster.check_final_state();
 }
 
+class ReadsInAZone : public ZoneFailure {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = ZoneFailure::make_options();
+    options.client.zone = "zone1";
+    return options;
+  }
+
+  ReadsInAZone() : ZoneFailure(make_options()) {}
+
+  // Reads each key once, and the first one as often again. Returns the share of other zones.
+  double measure_remote_share() {
+    const auto count_remote_bytes = [this] {
+      uint64_t byte_count = 0;
+      for (SimulatedNode& node : cluster.get_nodes()) {
+        if (node.get_options().zone == "zone1") continue;
+        byte_count += node.get_storage_node()->get_client_statistics().reads.data_bytes;
+      }
+      return byte_count;
+    };
+    const uint64_t initial_count = count_remote_bytes();
+    uint64_t total_count = 0;
+    for (int index = 0; index < 2 * kKeyCount; ++index) {
+      const std::string key = std::to_string(index < kKeyCount ? index : 0);
+      total_count +=
+          cluster.wait_for(cluster.get_history().get_object(client, {key})).value().data.size();
+    }
+    return static_cast<double>(count_remote_bytes() - initial_count) / total_count;
+  }
+};
+
+TEST_F(ReadsInAZone, StayThereUntilItsNodesAreSilent) {
+  cluster.run_for(3s);
+  EXPECT_LT(measure_remote_share(), 0.02);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (node.get_options().zone == "zone1") node.get_process().pause();
+  }
+  const Duration start_time = cluster.get_time();
+  EXPECT_GE(measure_remote_share(), 1);
+  EXPECT_LT(cluster.get_time() - start_time, 3s);
+}
+
 class ZoneConversion : public ZoneFailure {
  protected:
   static ClusterOptions make_options() {
