@@ -202,11 +202,16 @@ TEST_F(LocationTableTest, CorruptEntriesOfTheCheckpointLeaveNoLocationAfterAnOve
   // Saving the table would start a checkpoint after the commit.
   harness_.options.locations.min_saved_entry_count = SIZE_MAX;
   const auto scrub_store = [&] {
-    const uint64_t count = harness_.get_store().get_statistics().completed_scrub_count;
+    const StoreStatistics before = harness_.get_store().get_statistics();
     harness_.get_store().start_scrub();
+    // A scrub starts and ends with a checkpoint.
     ASSERT_TRUE(harness_.run_until(
-        [&] { return harness_.get_store().get_statistics().completed_scrub_count > count; }, 1min));
-    harness_.run_for(100ms);
+        [&] {
+          const StoreStatistics after = harness_.get_store().get_statistics();
+          return after.completed_scrub_count > before.completed_scrub_count &&
+                 after.checkpoint_count >= before.checkpoint_count + 2;
+        },
+        1min));
   };
   ASSERT_TRUE(harness_.restart_store());
   std::vector<StoredObject> old_objects;
