@@ -10,8 +10,6 @@ namespace {
 constexpr int kLateReplyTimeoutFactor = 8;
 // Probes renew a report several times in this period, but only while their activation lasts.
 constexpr Duration kFullReportLifetime = 2s;
-// A pg counts as idle if its commits are this many times PgOptions::commit_notice_delay apart.
-constexpr int kIdleCommitFactor = 8;
 
 Channel choose_append_channel(const std::vector<LogEntry>& entries) {
   size_t max_size = 0;
@@ -211,17 +209,11 @@ void Replicator::advance_watermark() {
   watermark = state.committed + entry_count;
 
   context_.replica.apply_watermark(state.activation, watermark);
-  schedule_commit_notices();
+  if (!commit_notice_timer_.is_running()) {
+    commit_notice_timer_.start(node_.options.commit_notice_delay,
+                               [this] { send_commit_notices(); });
+  }
   on_commit_(watermark);
-}
-
-// The delay costs a wake-up, and saves the notices only if another append follows within it.
-void Replicator::schedule_commit_notices() {
-  const MonotonicTime time = node_.scheduler.get_time();
-  const Duration delay = node_.options.commit_notice_delay;
-  const bool is_idle = std::exchange(last_commit_time_, time) < time - kIdleCommitFactor * delay;
-  if (commit_notice_timer_.is_running()) return;
-  commit_notice_timer_.start(is_idle ? 0s : delay, [this] { send_commit_notices(); });
 }
 
 void Replicator::send_commit_notices() {

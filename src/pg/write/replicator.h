@@ -67,7 +67,6 @@ class Replicator {
   void resend_missing_entries(Follower& follower, const SentAppend& sent);
   void schedule_probe(Follower& follower);
   void advance_watermark();
-  void schedule_commit_notices();
   void send_commit_notices();
 
   ActivationContext& context_;
@@ -76,7 +75,6 @@ class Replicator {
   std::list<Follower> followers_;
   Sequence local_durable_end_;
   bool is_flush_scheduled_ = false;
-  MonotonicTime last_commit_time_ = MonotonicTime::min();
   Timer commit_notice_timer_;
   LifetimeGuard guard_;
 };
