@@ -3,7 +3,9 @@
 import asyncio
 import os
 import random
+import re
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -81,6 +83,14 @@ def put_coded_objects(cluster, client):
 def check_objects(client, objects, pool="default"):
     for key, content in objects.items():
         assert client.get(pool, key, timeout=60) == content, key
+
+
+def overwrite_in_logs(paths, data):
+    for path in paths:
+        with suppress(FileNotFoundError), path.open("r+b") as segment:
+            for match in re.finditer(re.escape(data), segment.read()):
+                os.pwrite(segment.fileno(), bytes(len(data)), match.start())
+            os.fsync(segment.fileno())
 
 
 def test_existing_pool_is_converted_without_a_visible_change(cluster, client, reckon):
@@ -270,6 +280,21 @@ def test_shards_of_an_emptied_node_are_reconstructed(cluster, client):
     check_objects(client, objects)
 
 
+def test_corrupt_shards_are_bypassed_and_repaired(cluster, client):
+    enable_coding(cluster)
+    objects = put_objects(client, [MIB])
+    wait_until_coded(cluster, objects.values())
+    shard_size = MIB // DATA_COUNT
+    for slot in range(PARITY_COUNT):
+        overwrite_in_logs(cluster.directory.glob("node-*/segment-*"),
+                          objects["clip-0"][slot * shard_size + 5000:][:32])
+    check_objects(client, objects)
+    wait_until(lambda: sum_metric(cluster, 'reckon_node_shard_operations_total{operation="write"}')
+               == SLOT_COUNT + PARITY_COUNT, "the repairs")
+    assert sum_metric(cluster, "reckon_store_corrupt_shards") == 0
+    check_objects(client, objects)
+
+
 def test_deleted_pool_leaves_no_shard(cluster, client):
     put_coded_objects(cluster, client)
     cluster.run_cli("pool", "delete", "default", "--delete-objects")
@@ -283,10 +308,9 @@ def test_objects_are_extracted_from_shards(cluster, client, tmp_path):
               for node in cluster.nodes]
     cluster.start_daemons(cluster.nodes)
     cluster.wait_until_healthy()
-    for path in (path for copy in copies for path in copy.glob("segment-*")):
-        log = path.read_bytes()
-        # This spans two shards, so only a replica that awaits compaction has it.
-        path.write_bytes(log.replace(objects["clip-4"][MIB // 4 - 8:MIB // 4 + 8], bytes(16)))
+    # This spans two shards, so only a replica that awaits compaction has it.
+    overwrite_in_logs((path for copy in copies for path in copy.glob("segment-*")),
+                      objects["clip-4"][MIB // DATA_COUNT - 8:][:16])
 
     cluster.run_cli("pool", "create", "recovered")
     cluster.run_cli("node", "extract", "--pool=default", "--into=recovered", "--timeout=60s",

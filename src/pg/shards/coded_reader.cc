@@ -82,12 +82,14 @@ Task<Result<SlotTablePointer>> CodedReader::load_table(PgId pg) {
 // A second miss loads the whole record, which also serves a client that reads it in ranges.
 Task<Result<Bytes>> CodedReader::read_range(CodedRecord record, ByteRange range) {
   const DecodedCache::Key key{record.pg, record.id};
-  if (!cache_waiters_.contains(key) && !cache_.record_miss(key, record.locator.size_bytes)) {
-    co_return co_await decode_range(std::move(record), range);
+  const bool is_shared = cache_waiters_.contains(key);
+  if (is_shared || cache_.record_miss(key, record.locator.size_bytes)) {
+    const Result<Bytes> content = co_await load_whole_record(record);
+    if (content) co_return content->slice(range.offset, range.length);
+    // The fetch of another read may have used an earlier table or map, so it proves no absence.
+    if (!is_shared || !has_error_code(content, ErrorCode::NotFound)) co_return content;
   }
-  const Result<Bytes> content = co_await load_whole_record(std::move(record));
-  RECKON_CO_RETURN_IF_ERROR(content);
-  co_return content->slice(range.offset, range.length);
+  co_return co_await decode_range(std::move(record), range);
 }
 
 Task<Result<Bytes>> CodedReader::load_whole_record(CodedRecord record) {

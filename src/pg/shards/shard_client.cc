@@ -53,7 +53,8 @@ class ShardClient::Fetch {
   std::vector<ShardSource> list_sources() {
     std::vector<ShardSource> sources;
     const SlotTable& table = *record_.table;
-    for (SlotIndex slot = 0; slot < table.slots.size(); ++slot) {
+    const auto slot_count = static_cast<SlotIndex>(table.slots.size());
+    for (SlotIndex slot = 0; slot < slot_count; ++slot) {
       const std::vector<SlotHolder>& holders = table.slots[slot].holders;
       for (size_t index = holders.size(); index-- > 0;) {
         const auto [node_id, store_id] = holders[index];

@@ -35,6 +35,17 @@ class CodedReaderTest : public ShardNodeFixture {
     return simulation_.wait_for(read);
   }
 
+  StoredObject read_locator() {
+    const Future<Result<StoredObject>> locator;
+    get_host().read_verified_object(pg_, original_.key, {}, locator.get_callback());
+    return simulation_.wait_for(locator).value();
+  }
+
+  Future<Result<StoredObject>> start_decoding(TaskScope& tasks, StoredObject locator) {
+    auto& reader = const_cast<CodedReader&>(get_host().get_coded_reader());
+    return start_task(tasks, reader.read_content(pg_, std::move(locator), {}));
+  }
+
   const std::string content_ = make_content(1, kCodedSize);
   StoredObject original_;
   ShardId id_;
@@ -128,15 +139,35 @@ TEST_F(CodedReaderTest, ReadsTheTableAgainIfTheShardsHaveMoved) {
 TEST_F(CodedReaderTest, ReadsTheKeyAgainIfItsShardsAreCollected) {
   start_holder();
   put_coded_record({});
-  const Future<Result<StoredObject>> locator;
-  get_host().read_verified_object(pg_, original_.key, {}, locator.get_callback());
-  StoredObject record = simulation_.wait_for(locator).value();
+  const StoredObject locator = read_locator();
   commit_record(make_put_request("next").mutation.object);
+  TaskScope tasks;
+  EXPECT_EQ(simulation_.wait_for(start_decoding(tasks, locator)).value().data.view(), "next");
+}
+
+TEST_F(CodedReaderTest, SharedFetchUnderAnEarlierTableProvesNoCorruption) {
+  start_holder();
+  put_coded_record({0, 2, 3});
+  const StoredObject locator = read_locator();
+  ASSERT_TRUE(read_clip());
+  const std::string parity(encode_record(original_)[2].data.view().substr(1000, 100));
+  for (const auto& [name, contents] : machine_.get_disk().take_snapshot()) {
+    const size_t offset = contents.find(parity);
+    if (offset != std::string::npos) machine_.get_disk().corrupt_byte(name, offset);
+  }
+  SlotTableCache& tables = get_host().get_context().slot_tables;
+  SlotTable earlier_table = slot_tables_[pg_];
+  earlier_table.version = 2;
+  earlier_table.slots[3].holders = {{NodeId{1}, kOtherStoreId}};
+  tables.record_table(pg_, earlier_table);
 
   TaskScope tasks;
-  auto& reader = const_cast<CodedReader&>(get_host().get_coded_reader());
-  const auto read = start_task(tasks, reader.read_content(pg_, std::move(record), {}));
-  EXPECT_EQ(simulation_.wait_for(read).value().data.view(), "next");
+  const auto first = start_decoding(tasks, locator);
+  slot_tables_[pg_].version = 3;
+  tables.record_table(pg_, slot_tables_[pg_]);
+  const auto second = start_decoding(tasks, locator);
+  EXPECT_EQ(simulation_.wait_for(first), original_);
+  EXPECT_EQ(simulation_.wait_for(second), original_);
 }
 
 TEST_F(CodedReaderTest, CopyPageCountsALocatorByItsOwnSize) {
