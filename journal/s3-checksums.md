@@ -49,11 +49,13 @@ MD5 was 40 to 47% of the gateway's CPU samples for puts of 667 kB. We looked for
 | OpenSSL 3.0 | One input at a time. |
 
 So `s3/md5.cc` is our own: one template of the 64 steps, for an integer and for a vector of 16, which the compiler lowers to each instruction set.
-The tests compare every variant with OpenSSL. The best of 20 runs on Zen 5, in us for each MiB:
+The tests compare every variant with OpenSSL. The best of 36 runs on a busy Zen 5 guest, in us for each MiB:
 
 | OpenSSL | One input | 16 lanes, SSE2 | AVX2 | AVX-512 |
 |---|---|---|---|---|
-| 1,461 | 1,403 | 474 | 298 | 207 |
+| 1,412 | 1,306 | 342 | 230 | 193 |
+
+With AVX2, a transposition by four perfect shuffles took 297 us, and one by in-lane shuffles 239 before prefetching. These are from clang; g++ 12 needs over twice as long without AVX-512.
 
 A pass over 16 lanes takes two to three times as long as one input, however many lanes are used. The first version batched only the uploads that
 happened to hash at the same moment. At 300 to 900 puts a second that is about one, and three alternating runs on a busy machine gave 2,160, 1,758 and 1,758 us

@@ -18,6 +18,25 @@ A put of 667 kB cost the gateway 5 to 8 times its counted limit. Profiles on a b
 | A body of known size is received in its piece | 5 reads instead of 21, and one copy less. The last byte still passes through the parser's buffer, because that read tells the write ordering whether a request follows. |
 | The cache takes up to half of the memory limit, and shrinks for transfers | Fewer gets reach a node. This is the whole gain for gets, and depends on the working set. |
 
+## Result
+
+`python3 -m benchmarks.gateway.compare --systems minio reckon --loads get-667k put-667k --duration 3` on an idle 32-vCPU Zen 3 guest, which has AVX2. It uses 64 connections
+over HTTP, and gets 2,000 cached objects with Zipf 0.8. Three runs alternated with release 0.4. The program was commit 3c9436d0 before its last rebase. Steal was at most 71 us for each operation.
+
+| Measure | MinIO | Release 0.4 | Now | Required |
+|---|---|---|---|---|
+| Gateway CPU for a put, us | | 2,343, 2,399, 2,401 | 1,363, 1,502, 1,452 | 0.5 times; missed at 0.61 |
+| Gateway CPU for a get, us | | 776, 748, 736 | 549, 533, 531 | 0.6 times; missed at 0.71 |
+| Puts/s, one disk | 539, 459, 424 | 1,640, 1,260, 1,308 | 1,528, 1,278, 1,262 | Twice MinIO's; 2.8 |
+| Gets/s | 12,013, 10,943, 11,532 | 15,615, 15,620, 15,625 | 23,356, 22,877, 23,078 | Twice MinIO's; 2.0, and 1.94 in one run |
+
+The disk limits the puts, so their rate has not changed. An earlier series, at commit 47bb550f before its rebase, had two further loads:
+
+- With `gateway.cache_size` at the former 256 MiB, a get took 723, 722 and 744 us, against 717, 705 and 691 for release 0.4.
+- On tmpfs, MinIO made 2,456, 3,455 and 3,795 puts a second, Reckon 1,547, 2,073 and 2,348, and release 0.4 687, 1,938 and 2,299. MinIO is one process there, and sends no replica over TCP.
+
+A put still makes three passes over its bytes besides the MD5: the read, the cipher and the send.
+
 ## Not built
 
 | Option | Why not |

@@ -49,3 +49,13 @@ one run each on a busy machine, so its times decide nothing.
 |---|---|---|---|
 | Release 0.4 | 313 of 5,000 | Refused | 793 MiB |
 | Now | 10,000 of 10,000 | Served | 1,652 MiB |
+
+With `--size 667000 --objects 1000 --duration 10`, three runs on an idle 32-vCPU Zen 3 guest each served 10,000 of 10,000 (commit 3c9436d0 before its last rebase).
+The other 9,000 read ranges, which share nothing. The times are medians of nine downloads.
+
+| Slow downloads | Fast 667 kB, ms | Fast 64 MiB, ms | Resident memory, MiB | Its peak, MiB |
+|---|---|---|---|---|
+| 0 | 3.4, 3.3, 3.1 | 72, 83, 76 | 129, 126, 123 | |
+| 10,000 | 2.6, 2.4, 2.5 | 84, 72, 86 | 1,550, 1,536, 1,632 | 2,062, 1,995, 2,030 |
+
+The peak is about the limit of 2,048 MiB, which does not count the buffers of the connections.
