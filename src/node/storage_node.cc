@@ -146,6 +146,10 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   if (!is_included) return scheduler_.stop_with_error(is_included.error());
   if (!witness_.admit_stamp(reply.commit_stamp)) return;
   store_reporter_.stop_reports();
+  if (!maps_.get_map()) {
+    const Result<void> saved = store_reporter_.save_rebuild_number(reply.commit_stamp);
+    if (!saved) return scheduler_.stop_with_error(saved.error());
+  }
   clock_.advance_time(reply.cluster_time);
   if (reply.expiry_time && (!expiry_clock_ || expiry_clock_->request_time < send_time)) {
     expiry_clock_ = {*reply.expiry_time, send_time};

@@ -141,6 +141,14 @@ Result<void> StoreReporter::check_rebuild_number(const CommitStamp& stamp) const
   return {};
 }
 
+Result<void> StoreReporter::save_rebuild_number(const CommitStamp& stamp) {
+  const uint64_t rebuild_number = get_rebuild_number(stamp.ballot);
+  if (rebuild_number <= map_file_.get_rebuild_number()) return {};
+  const Result<void> saved = map_file_.save_rebuild_number(rebuild_number);
+  // A node must be able to start on a full disk.
+  return has_error_code(saved, ErrorCode::NoSpace) ? Result<void>() : saved;
+}
+
 std::optional<uint64_t> StoreReporter::find_rebuild_number() const {
   Epoch latest_epoch;
   for (const PgId pg : store_.list_pgs()) {

@@ -24,6 +24,9 @@ class StoreReporter {
   // Its pg records may then have reused the store's sequence numbers, and its map may lack pools
   // that the store holds.
   Result<void> check_rebuild_number(const CommitStamp& stamp) const;
+  // Records that the store belongs to the rebuild of `stamp`, which has passed that check. Shard
+  // sets have no epoch that would show it. Must precede the node's first map. Blocks.
+  Result<void> save_rebuild_number(const CommitStamp& stamp);
 
  private:
   Task<void> send_reports(Address address);

@@ -1,7 +1,8 @@
-// `node lost` counts the shards of a pg that has no active primary.
+// Giving up a holder of shards, with `node lost` or `monitor recover --lost`.
 
 #include <gmock/gmock.h>
 
+#include "simulation/cluster/simulated_rebuild.h"
 #include "simulation/scenarios/coding_scenario.h"
 
 namespace reckon::simulation {
@@ -47,6 +48,33 @@ TEST_F(ShardRetirement, HolderWithoutItsShardDoesNotCount) {
   EXPECT_TRUE(has_error_code(declare_nodes_lost(), ErrorCode::Unsafe));
   start_nodes({a, outer_holder});
   wait_for_activation({a, b, c});
+  EXPECT_EQ(read_value(a, "key"), kValue);
+}
+
+TEST_F(ShardRetirement, StoreThatJoinedAfterARebuildRestartsWithOnlyShards) {
+  put_coded_value("key");
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.crash();
+  for (SimulatedNode& node : cluster.get_nodes()) node.crash();
+  outer_holder.wipe_disk();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (&node != &outer_holder) node.start();
+  }
+  SimulatedMonitor& survivor = cluster.get_monitors()[0];
+  ASSERT_TRUE(
+      cluster.wait_for(start_rebuild(survivor, {.lost_node_ids = {outer_holder.get_id()}})));
+  survivor.crash();
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.start();
+  outer_holder.start();
+  wait_until([&] {
+    return outer_holder.is_running() && !outer_holder.get_store()->get_shards().list_sets().empty();
+  });
+  wait_for_shard_convergence();
+  ASSERT_THAT(outer_holder.get_store()->list_pgs(), testing::IsEmpty());
+
+  outer_holder.crash(CrashMode::PowerLoss);
+  outer_holder.start();
+  cluster.run_for(3s);
+  EXPECT_TRUE(outer_holder.is_running());
   EXPECT_EQ(read_value(a, "key"), kValue);
 }
 
