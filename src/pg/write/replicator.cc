@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "pg/context/entry_group.h"
+#include "protocol/large_object.h"
 
 namespace reckon {
 namespace {
@@ -12,9 +13,14 @@ constexpr int kLateReplyTimeoutFactor = 8;
 constexpr Duration kFullReportLifetime = 2s;
 
 Channel choose_append_channel(const std::vector<LogEntry>& entries) {
-  size_t max_size = 0;
-  for (const LogEntry& entry : entries) max_size = std::max(max_size, entry.object.data.size());
-  return choose_channel(max_size);
+  // A writer sends its first chunks while its marker is pending, and they keep its channel.
+  const auto needs_bulk_channel = [](const StoredObject& object) {
+    return object.data.size() >= kMinBulkSize ||
+           (object.info.exists() && get_key_space(object.key) == KeySpace::Upload &&
+            object.info.tag != kMultipartTag);
+  };
+  return std::ranges::any_of(entries, needs_bulk_channel, &LogEntry::object) ? Channel::Bulk
+                                                                             : Channel::Data;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/peer_messages.h"
 #include "simulation/checks/checked_cluster.h"
 #include "simulation/scenarios/frame_holds.h"
 
@@ -78,8 +79,8 @@ TEST_F(LargeTransfer, OneReplyHasAnObjectOfFourChunks) {
 }
 
 TEST_F(LargeTransfer, PutSendsItsChunksBeforeAnyReply) {
-  // This network has no transfer time, so only the chunks' handshake lets the marker arrive first.
-  ASSERT_TRUE(cluster.wait_for(start_put(kKiB)));
+  // The transfer time of a chunk, which lets the marker arrive first.
+  cluster.get_network().get_options().bulk_latency = 5ms;
   FrameHold& replies = holds.hold_replies<MutateRequest>();
   const Future<Result<Version>> put = start_put(3 * kMiB);
   cluster.run_for(1s);
@@ -87,6 +88,20 @@ TEST_F(LargeTransfer, PutSendsItsChunksBeforeAnyReply) {
   holds.release_frames(replies);
   EXPECT_TRUE(cluster.wait_for(put));
   EXPECT_EQ(body_count, 3);
+}
+
+TEST_F(LargeTransfer, ChunksBehindAPendingMarkerAreReplicatedOnBulkConnections) {
+  cluster.get_network().get_options().bulk_latency = 5ms;
+  FrameHold& replies = holds.hold_replies<AppendRequest>();
+  const Future<Result<Version>> put = start_put(2 * kMiB);
+  cluster.run_for(80ms);
+  const ReplicaSet members = cluster.get_replica_set(cluster.locate_key("key"));
+  for (const NodeId member : std::span(members).subspan(1)) {
+    EXPECT_TRUE(cluster.get_node(members[0]).get_process().get_transport().is_connected(
+        cluster.get_node(member).get_destination(), Channel::Bulk));
+  }
+  holds.release_frames(replies);
+  EXPECT_TRUE(cluster.wait_for(put));
 }
 
 TEST_F(LargeTransfer, PutRepeatsTheChunksThatHaveOvertakenItsMarker) {

@@ -253,6 +253,8 @@ TEST_F(MovingQuota, CountsTheNewChunksOfAnEarlierStreamUntilItIsAborted) {
     const Bytes data = Bytes::from_string(std::string(count * kChunkSize, 'x'));
     ASSERT_TRUE(cluster.wait_for(writer.write(data)));
   };
+  // A chunk that overtakes its marker is stored only by a later call of the writer.
+  cluster.get_network().get_options().bulk_latency = 2ms;
   set_pool_quota(cluster, 0);
   SimulatedClient& client = cluster.add_client();
   ASSERT_TRUE(cluster.wait_for(cluster.get_history().put_object(client, {"old"}, 2 * kChunkSize)));
