@@ -96,7 +96,10 @@ bool ObjectSource::should_release_buffers() const {
 bool ObjectSource::should_spill() const {
   // An object with many readers takes less memory than the blocks that they would read.
   const auto holder_count = static_cast<uint64_t>(object_ ? object_.use_count() : 1);
-  return services_.shared.spill_file != nullptr && !has_stalled_ &&
+  // The file takes only a piece that ends the range.
+  const bool is_last_piece =
+      position_ == end_position_ && inline_data_.size() <= SpillFile::kMaxContentSize;
+  return services_.shared.spill_file != nullptr && !has_stalled_ && is_last_piece &&
          inline_data_.size() > holder_count * SpillFile::kBlockSize &&
          services_.shared.is_memory_scarce();
 }
