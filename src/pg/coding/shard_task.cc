@@ -197,10 +197,10 @@ Task<void> ShardTask::record_gaps(SlotSet slots) {
 Task<void> ShardTask::check_slots(IrreparableShards irreparable_shards) {
   const SlotSet slots = unchecked_slots_ & context_.list_up_slots();
   unchecked_slots_ &= ~slots;
-  delay_check();
   const std::vector<HolderState> compared_holders = holders_;
   const SlotComparison comparison =
       co_await verify_slots(context_, collector_, slots, std::move(irreparable_shards));
+  delay_check();
   follow_holders();
   for (const SlotIndex slot : list_slot_indexes(slots)) {
     intact_slots_[slot] = comparison.intact_slots[slot] && holders_[slot] == compared_holders[slot];

@@ -190,6 +190,10 @@ Task<void> corrupt_recent_log(FaultContext& context) {
 
 }  // namespace
 
+Task<void> roll_back_node(FaultContext& context, SimulatedNode& node, Duration delay) {
+  return restore_snapshot_later(context, &node, delay);
+}
+
 std::vector<Fault> list_disk_faults() {
   return {{"slow_disk", slow_disk},
           {"full_disk", fill_disk},

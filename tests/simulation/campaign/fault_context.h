@@ -90,6 +90,10 @@ Task<void> replace_monitor(FaultContext& context);
 Task<void> cycle_pool(FaultContext& context);
 // Adds the faults of `--deployment-faults` to those of a run, before any has been injected.
 void add_deployment_faults(FaultContext& context, std::vector<Fault>& faults);
+// Takes a snapshot of the node's disk now, and restores it after `delay` if the budget allows.
+Task<void> roll_back_node(FaultContext& context, SimulatedNode& node, Duration delay);
+// As add_deployment_faults(), for a run with a coded pool.
+void add_coding_faults(FaultContext& context, std::vector<Fault>& faults);
 
 // Aborts if a change in `context.acknowledged_keys` is lost. All faults must have ended.
 void check_acknowledged_keys(FaultContext& context);

@@ -99,6 +99,7 @@ uint64_t run_seed(uint64_t seed, const SeedOptions& seed_options) {
   context.background_tasks.spawn(supervise_cluster(context));
   std::vector<Fault> faults = draw_enabled_faults(context.random);
   if (seed_options.has_deployment_faults) add_deployment_faults(context, faults);
+  if (options.pool.coding) add_coding_faults(context, faults);
   context.tasks.spawn(inject_faults(context, duration, std::move(faults)));
   cluster.wait_until([&](SimulatedCluster&) -> Result<void> {
     if (!workload.is_finished() || (s3_workload && !s3_workload->is_finished())) {

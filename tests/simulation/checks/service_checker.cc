@@ -41,7 +41,8 @@ Task<void> ServiceChecker::check_pg(PgId pg, std::vector<ObjectName> names, Dura
     const Duration deadline = start_time + max_stall_;
     const bool was_covered = is_covered_by_p9(pg);
     const ObjectName read_name = cluster_.get_random().draw_element(names);
-    const Result<void> result = co_await write_and_read(names.front(), read_name, deadline);
+    const Result<void> result =
+        co_await write_and_read(names.front(), read_name, are_shards_covered_by_p9(pg), deadline);
     if (!result && is_exempt_ && is_exempt_()) {
       RECKON_COUNT_EVENT("simulator_service_exempted");
     } else if (was_covered) {
@@ -58,7 +59,7 @@ Task<void> ServiceChecker::check_pg(PgId pg, std::vector<ObjectName> names, Dura
 }
 
 Task<Result<void>> ServiceChecker::write_and_read(ObjectName written_name, ObjectName read_name,
-                                                  Duration deadline) {
+                                                  bool reads_content, Duration deadline) {
   const auto get_timeout = [&] { return std::max<Duration>(deadline - cluster_.get_time(), 1us); };
   History& history = cluster_.get_history();
   const PutOptions put_options{.timeout = get_timeout()};
@@ -66,12 +67,26 @@ Task<Result<void>> ServiceChecker::write_and_read(ObjectName written_name, Objec
   const StatOptions stat_options{.timeout = get_timeout()};
   const Result<ObjectStat> stat = co_await history.stat_object(client_, read_name, stat_options);
   if (!has_error_code(stat, ErrorCode::NotFound)) RECKON_CO_RETURN_IF_ERROR(stat);
+  if (!stat || !reads_content) co_return {};
+  RECKON_COUNT_EVENT("simulator_coded_service_checked");
+  const GetOptions get_options{.timeout = get_timeout()};
+  RECKON_CO_RETURN_IF_ERROR(co_await history.get_object(client_, read_name, get_options));
   co_return {};
 }
 
 bool ServiceChecker::is_in_core(NodeId node_id, StoreId store_id) const {
   return core_nodes_.contains(node_id) &&
          cluster_.get_node(node_id).get_store()->get_store_id() == store_id;
+}
+
+bool ServiceChecker::are_shards_covered_by_p9(PgId pg) const {
+  const SlotTable* const table = cluster_.find_slot_table(pg);
+  const auto is_reachable = [this](const Slot& slot) {
+    return slot.is_complete && std::ranges::all_of(slot.holders, [this](const SlotHolder& holder) {
+             return is_in_core(holder.node_id, holder.store_id);
+           });
+  };
+  return table && std::ranges::count_if(table->slots, is_reachable) >= table->profile.data_count;
 }
 
 bool ServiceChecker::is_covered_by_p9(PgId pg) const {

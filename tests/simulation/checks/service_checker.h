@@ -28,8 +28,10 @@ class ServiceChecker {
  private:
   Task<void> check_pg(PgId pg, std::vector<ObjectName> names, Duration end_time);
   Task<Result<void>> write_and_read(ObjectName written_name, ObjectName read_name,
-                                    Duration deadline);
+                                    bool reads_content, Duration deadline);
   bool is_covered_by_p9(PgId pg) const;
+  // Returns whether the pg is coded, and the core has all holders of k complete slots.
+  bool are_shards_covered_by_p9(PgId pg) const;
   bool is_in_core(NodeId node_id, StoreId store_id) const;
 
   CheckedCluster& cluster_;

@@ -8,6 +8,9 @@
 namespace reckon::simulation {
 namespace {
 
+// A rebuild of the monitors raises the epoch by this, and its tables start at that epoch.
+constexpr uint64_t kRebuildEpochStep = 1'000'000'000'000;
+
 // Calls `observer` with the request and the body of each reply that the leader sends.
 template <typename Request, typename Observer>
 void observe_leader_calls(SimulatedCluster& cluster, Observer observer) {
@@ -79,6 +82,7 @@ void ShardChecker::record_table(PgId pg, const SlotTable& table) {
   RECKON_ASSERT(table.version != known.version || table == known,
                 "the slot table of pg {} has two contents at version {}", pg, table.version);
   if (table.version <= known.version) return;
+  check_placement(pg, table);
   known = table;
   check_locators(pg);
 }
@@ -107,6 +111,27 @@ void ShardChecker::check_proposal(PgId pg, ActivationId activation, ShardId id) 
     RECKON_ASSERT(table && list_intact_slots(pg, *table, id).count() >= table->profile.data_count,
                   "P5: {} has no table that lists the shards of version {} of pg {}",
                   node->get_name(), id.version, pg);
+  }
+}
+
+void ShardChecker::check_placement(PgId pg, const SlotTable& table) {
+  // A rebuild of the monitors lists every set that a store reports, even one that was released.
+  has_rebuilt_tables_ |= table.version >= kRebuildEpochStep;
+  if (has_rebuilt_tables_) return;
+  const FailureDomain domain = cluster_.get_options().pool.failure_domain;
+  std::map<std::string, SlotSet> slots_by_host;
+  std::map<std::string, SlotSet> slots_by_domain;
+  for (size_t index = 0; index < table.slots.size(); ++index) {
+    for (const SlotHolder& holder : table.slots[index].holders) {
+      if (is_damaged(holder)) continue;
+      const NodeOptions& node = cluster_.get_node(holder.node_id).get_options();
+      RECKON_ASSERT(slots_by_host[node.host].set(index).count() == 1,
+                    "P1: host {} has two slots of pg {}", node.host, pg);
+      if (domain == FailureDomain::Host) continue;
+      const std::string& name = domain == FailureDomain::Zone ? node.zone : node.rack;
+      RECKON_ASSERT(slots_by_domain[name].set(index).count() <= table.profile.parity_count,
+                    "P1: {} has over {} slots of pg {}", name, table.profile.parity_count, pg);
+    }
   }
 }
 

@@ -12,6 +12,7 @@ namespace reckon::simulation {
 //   - Before former holders are released, each member knows their successors.
 //   - No shard of a current or an uncommitted version is erased.
 //   - A shard that a store has acknowledged survives its restart.
+//   - No host gets a second slot, and no rack or zone more than m, counting former holders.
 //   - A table version has one content, even across cold starts of the monitors.
 class ShardChecker final : private ShardObserver {
  public:
@@ -36,6 +37,7 @@ class ShardChecker final : private ShardObserver {
   // Returns the members that still run in `activation`, if it is the pg's latest.
   std::vector<const SimulatedNode*> list_serving_members(PgId pg, ActivationId activation) const;
   void check_proposal(PgId pg, ActivationId activation, ShardId id);
+  void check_placement(PgId pg, const SlotTable& table);
   void check_release(const UpdateSlotTableRequest& request);
   void check_erasure(const SimulatedNode& node, PgId pg, ShardId id);
   void check_locators(PgId pg);
@@ -52,6 +54,7 @@ class ShardChecker final : private ShardObserver {
   // Some node has dropped a set of each of these, because its map showed the deletion.
   std::set<PoolId> deleted_pools_;
   bool allows_data_loss_ = false;
+  bool has_rebuilt_tables_ = false;
 };
 
 }  // namespace reckon::simulation
