@@ -90,7 +90,7 @@ Result<uint64_t> copy_to_writer(InputFile& input, ObjectWriter& writer, gateway:
   // MD5 is slower than the transfer, so it has a thread that never waits for the next piece.
   constexpr ptrdiff_t kMaxUnhashedCount = 8;
   std::counting_semaphore<kMaxUnhashedCount> free_slots(kMaxUnhashedCount);
-  net::ThreadPool hash_thread(1);
+  net::ThreadPool hash_thread{net::ThreadPool::Serial()};
   ProgressLine progress;
   for (uint64_t done_bytes = 0;;) {
     const Result<Bytes> data = input.read(kMiB);

@@ -69,7 +69,7 @@ class IoRing {
   io_uring ring_;
   unsigned active_count_ = 0;
   std::deque<std::unique_ptr<RingOperation>> backlog_;
-  net::ThreadPool submitter_{1};
+  net::ThreadPool submitter_{net::ThreadPool::Serial()};
   LifetimeGuard guard_;
 };
 

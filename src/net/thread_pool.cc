@@ -36,8 +36,8 @@ void ThreadPool::submit(Callback<> work) {
 bool ThreadPool::may_add_thread() const {
   constexpr size_t kStalledThreadFactor = 4;
   return threads_.size() < max_thread_count_ ||
-         (threads_.size() < kStalledThreadFactor * max_thread_count_ &&
-          std::chrono::steady_clock::now() - last_start_time_ >= stall_timeout_);
+         (stall_timeout_ && threads_.size() < kStalledThreadFactor * max_thread_count_ &&
+          std::chrono::steady_clock::now() - last_start_time_ >= *stall_timeout_);
 }
 
 void ThreadPool::wait_until_idle() {

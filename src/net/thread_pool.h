@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -18,9 +19,13 @@ namespace reckon::net {
 // has started for `stall_timeout`, the pool may grow to four times `max_thread_count`.
 class ThreadPool {
  public:
+  struct Serial {};
+
   explicit ThreadPool(size_t max_thread_count,
                       std::chrono::milliseconds stall_timeout = std::chrono::seconds(1))
       : max_thread_count_(max_thread_count), stall_timeout_(stall_timeout) {}
+  // Runs one work item at a time, in order, however long one takes.
+  explicit ThreadPool(Serial /*serial*/) : max_thread_count_(1) {}
   // Waits for running work and discards queued work.
   ~ThreadPool();
 
@@ -33,7 +38,7 @@ class ThreadPool {
   void run_worker();
 
   const size_t max_thread_count_;
-  const std::chrono::milliseconds stall_timeout_;
+  const std::optional<std::chrono::milliseconds> stall_timeout_;
   std::mutex mutex_;
   // When a thread was last created or took work.
   std::chrono::steady_clock::time_point last_start_time_;

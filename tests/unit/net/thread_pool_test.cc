@@ -30,5 +30,17 @@ TEST(ThreadPool, AddsAThreadOnlyAfterEveryThreadHasStalled) {
   }
 }
 
+TEST(ThreadPool, SerialPoolNeverRunsTwoItemsAtOnce) {
+  std::promise<void> release;
+  std::promise<void> completion;
+  ThreadPool pool{ThreadPool::Serial()};
+  pool.submit([released = release.get_future()] { released.wait(); });
+  std::this_thread::sleep_for(1100ms);
+  pool.submit([&completion] { completion.set_value(); });
+  EXPECT_EQ(completion.get_future().wait_for(100ms), std::future_status::timeout);
+  release.set_value();
+  pool.wait_until_idle();
+}
+
 }  // namespace
 }  // namespace reckon::net
