@@ -12,6 +12,8 @@
 namespace reckon::simulation {
 namespace {
 
+constexpr uint64_t kCodedSeedInterval = 5;
+
 // A run with few kinds of fault repeats each often enough to reach deep states, which a run with
 // all kinds rarely does. Each fault appears in proportion to its probability.
 std::vector<Fault> draw_enabled_faults(SeededRandom& random) {
@@ -85,7 +87,8 @@ uint64_t run_seed(uint64_t seed, const SeedOptions& seed_options) {
   // Only a long run lets requests expire.
   const Duration duration = random.draw_bool(0.05) ? 80s : random.draw_duration(5s, 20s);
   const double durability_check_fraction = random.draw_element({0.01, 0.01, 0.1});
-  const ClusterOptions options = draw_cluster_options(random, seed_options.is_coded);
+  const ClusterOptions options =
+      draw_cluster_options(random, seed_options.is_coded || seed % kCodedSeedInterval == 0);
   CheckedCluster cluster(random.draw_bits(), options, durability_check_fraction);
   spdlog::info("monitors={} nodes={} zones={} racks={} replicas={} pgs={} code={}",
                options.monitor_count, options.node_count, options.zone_count, options.rack_count,

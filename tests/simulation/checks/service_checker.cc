@@ -75,8 +75,10 @@ Task<Result<void>> ServiceChecker::write_and_read(ObjectName written_name, Objec
 }
 
 bool ServiceChecker::is_in_core(NodeId node_id, StoreId store_id) const {
-  return core_nodes_.contains(node_id) &&
-         cluster_.get_node(node_id).get_store()->get_store_id() == store_id;
+  if (!core_nodes_.contains(node_id)) return false;
+  const Store* const store = cluster_.get_node(node_id).get_store();
+  RECKON_ASSERT(store, "node{} has no fault, but has stopped", node_id);
+  return store->get_store_id() == store_id;
 }
 
 bool ServiceChecker::are_shards_covered_by_p9(PgId pg) const {
