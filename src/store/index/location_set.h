@@ -51,6 +51,10 @@ class LocationSet {
   const std::vector<LocationEntry>& get_slots() const { return slots_; }
   // Returns null unless exactly one entry has `fingerprint`.
   const LocationEntry* find_entry(uint32_t fingerprint) const;
+  // Starts loading the memory of a later search or change.
+  void prefetch_entry(uint32_t fingerprint) const {
+    __builtin_prefetch(slots_.data() + get_home_index(fingerprint));
+  }
   bool has_entry(const LocationEntry& entry) const;
 
   // These two return false, without effect, if `entry` is already present or absent.

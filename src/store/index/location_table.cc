@@ -75,6 +75,10 @@ std::optional<RecordExtent> LocationTable::find_extent(uint64_t key_hash) const 
   return entry->get_extent();
 }
 
+void LocationTable::prefetch_entry(uint64_t key_hash) const {
+  partitions_[get_partition_index(key_hash)].entries.prefetch_entry(key_hash % kFingerprintCount);
+}
+
 std::optional<bool> LocationTable::has_location(uint64_t key_hash,
                                                 const RecordLocation& location) const {
   const std::optional<LocationEntry> entry = make_entry(key_hash, location);

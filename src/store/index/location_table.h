@@ -35,6 +35,8 @@ class LocationTable {
   std::optional<RecordExtent> find_extent(uint64_t key_hash) const;
   // Returns whether a row with `key_hash` has `location`, or nothing if only the index can tell.
   std::optional<bool> has_location(uint64_t key_hash, const RecordLocation& location) const;
+  // Lets the cache miss of a later call overlap other work.
+  void prefetch_entry(uint64_t key_hash) const;
   size_t get_entry_count() const { return entry_count_; }
   bool is_complete() const { return incomplete_count_ == 0; }
 

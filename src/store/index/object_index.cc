@@ -302,6 +302,7 @@ IndexedPg& ObjectIndex::get_or_create_pg(PgId pg) {
 void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
                                  const RecordLocation& location, bool lacks_space) {
   const std::string& key = object.key;
+  locations_.prefetch_entry(locations_.hash_key(get_generation(pg), key));
   const std::optional<ObjectRow> old_row = find_any_row(pg.pool, key);
   const ObjectInfo* const old_info =
       old_row && is_visible(pg.pool, *old_row) ? &old_row->info : nullptr;
