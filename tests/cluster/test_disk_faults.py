@@ -79,6 +79,10 @@ def test_daemons_repair_unreadable_sectors(start_on_faulty_disk):
 
     segment = "node-0/segment-000000000001"
     log = (disk.path / segment).read_bytes().rstrip(b"\0")
+    # As in a reused file, the sectors after the log have been written, so reads reach the disk.
+    with (disk.path / segment).open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes(2 * SECTOR_SIZE), len(log))
+        os.fsync(file.fileno())
     small_files = ["node-0/witness", "node-0/store-identity", "monitor-0/paxos-log",
                    "monitor-0/paxos-snapshot"]
     for name in small_files:

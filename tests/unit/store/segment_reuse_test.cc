@@ -126,15 +126,15 @@ TEST_F(SegmentReuseTest, ExtractorAcceptsAReusedFileWithoutRecords) {
 
 TEST_F(SegmentReuseTest, ExtractorReportsDestroyedBatchesAtTheEnd) {
   ASSERT_NO_FATAL_FAILURE(write_into_reused_file());
-  run_for(2 * options.summary_delay);
+  // The list of segments, which each removal saves, must not show the loss.
+  for (int index = 0; index < 2; ++index) {
+    overwrite_object();
+    run_for(2 * options.summary_delay);
+  }
   const auto file = disk.find_file(find_last_segment_name());
   const uint64_t start =
       round_down_to_sector(file->get_contents().find(get_last_object().data.view()));
-  // The last put and its summary. The end marker after them stays.
-  for (int index = 0; index < 3; ++index) {
-    ASSERT_TRUE(
-        file->write(start + index * File::kSectorSize, std::string(File::kSectorSize, 'x')));
-  }
+  ASSERT_TRUE(file->write(start, std::string(file->get_contents().size() - start, 'x')));
   EXPECT_EQ(stop_and_count_gaps(), 1);
 }
 
