@@ -1,63 +1,97 @@
 #include "pg/context/background_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace reckon {
 namespace {
 
-// By SampleKind. A sample is late if it exceeds the baseline by this, and by the baseline itself.
-// Each is about a quarter of the p99 that the SLO allows during a fault; a heartbeat crosses the
-// link twice.
-constexpr std::array<Duration, 3> kAllowedDelays{25ms, 100ms, 50ms};
-// The window halves if more than one sample in this many is late, and otherwise grows.
-constexpr uint32_t kSamplesPerLateSample = 10;
-constexpr double kWindowGrowthFactor = 1.25;
+struct PacingPolicy {
+  // By SampleKind. A sample is late if it exceeds the baseline by this, and by the baseline times
+  // `allowed_baseline_share`.
+  std::array<Duration, 4> allowed_delays;
+  double allowed_baseline_share = 0;
+  // The logarithm of the window's growth in an interval without a late sample.
+  double gain = 0;
+  // The window is steady if the shares of late samples of all kinds add up to this. It falls in
+  // proportion to the excess, so that the result does not depend on the rate of requests.
+  double steady_late_share = 0;
+};
+
+// The delays of reads and writes are about a quarter of the p99 that the SLO allows during a fault.
+constexpr PacingPolicy kRepairPolicy{.allowed_delays = {25ms, 100ms, 50ms, 100ms},
+                                     .allowed_baseline_share = 1,
+                                     .gain = 0.1,
+                                     .steady_late_share = 0.25};
+// The window doubles in about 5 s.
+constexpr PacingPolicy kOptionalPolicy{.allowed_delays = {10ms, 25ms, 25ms, 25ms},
+                                       .allowed_baseline_share = 0.5,
+                                       .gain = 0.015,
+                                       .steady_late_share = 0.15};
+constexpr double kMaxDecreaseFactor = 0.7;
 constexpr Duration kAdjustmentInterval = 100ms;
+
+// The baseline rises by this many steps after a sample above it, and otherwise falls by one.
+constexpr int kBaselineRiseStepCount = 9;
 constexpr int kBaselineStepDivisor = 64;
-// How long a client request, or the end of the background work, counts as recent.
-constexpr Duration kActivityLifetime = 1s;
+// Longer than the gaps between the requests of a node that has only a few a second.
+constexpr Duration kTrafficLifetime = 3s;
+// How long the queues of background work may outlast it.
+constexpr Duration kWorkLifetime = 1s;
 
 }  // namespace
 
-// The steps cancel when one sample in kSamplesPerLateSample is above the estimate.
 void BackgroundPacer::Samples::update_baseline(Duration latency) {
   const Duration step = baseline / kBaselineStepDivisor + 1ns;
   if (baseline == 0s) {
     baseline = latency;
   } else {
-    baseline += latency > baseline ? (kSamplesPerLateSample - 1) * step : -step;
+    baseline += latency > baseline ? kBaselineRiseStepCount * step : -step;
   }
 }
 
 void BackgroundPacer::record_latency(SampleKind kind, Duration latency, MonotonicTime now) {
-  if (kind != SampleKind::Heartbeat) traffic_end_time_ = now + kActivityLifetime;
+  if (kind == SampleKind::Read || kind == SampleKind::Write) {
+    traffic_end_time_ = now + kTrafficLifetime;
+  }
   Samples& samples = samples_[static_cast<size_t>(kind)];
   const bool is_idle = now >= work_end_time_;
-  // What the smallest window does not remove has another cause, such as a higher client load.
-  if (is_idle || window_ <= kMinWindow) samples.update_baseline(latency);
   if (is_idle) window_ = kInitialWindow;
-  if (is_idle || now >= traffic_end_time_ || now - latency < last_decrease_time_) return;
+  // What the smallest window does not remove has another cause, such as a higher client load. Steps
+  // have no latency without work.
+  const double max_baseline_window = kind == SampleKind::Step ? 2 * kInitialWindow : kMinWindow;
+  if (is_idle || get_window(now) <= max_baseline_window) samples.update_baseline(latency);
+  if (is_idle || now >= traffic_end_time_ || samples.baseline == 0s) return;
 
-  const Duration allowed_delay =
-      std::max(samples.baseline, kAllowedDelays[static_cast<size_t>(kind)]);
+  const PacingPolicy& policy = is_repair_ ? kRepairPolicy : kOptionalPolicy;
+  const Duration delay = latency - samples.baseline;
   ++samples.count;
-  samples.late_count += latency > samples.baseline + allowed_delay;
+  samples.late_count += delay > policy.allowed_delays[static_cast<size_t>(kind)] &&
+                        delay > samples.baseline * policy.allowed_baseline_share;
   if (now >= interval_end_time_) adjust_window(now);
 }
 
+void BackgroundPacer::record_step(uint64_t size_bytes, Duration duration, MonotonicTime now) {
+  // Up to 1 MiB, round trips and writes determine the duration of a step more than its size does.
+  const auto mebibyte_count = static_cast<int64_t>((size_bytes + kMiB / 2) / kMiB);
+  record_latency(SampleKind::Step, duration / std::max<int64_t>(mebibyte_count, 1), now);
+}
+
 void BackgroundPacer::adjust_window(MonotonicTime now) {
-  bool is_late = false;
+  double late_share = 0;
   for (Samples& samples : samples_) {
-    is_late |= samples.late_count * kSamplesPerLateSample > samples.count;
+    if (samples.count > 0) late_share += static_cast<double>(samples.late_count) / samples.count;
     samples.count = samples.late_count = 0;
   }
-  if (is_late) last_decrease_time_ = now;
-  window_ = std::clamp(window_ * (is_late ? 0.5 : kWindowGrowthFactor), kMinWindow, kMaxWindow);
+  const PacingPolicy& policy = is_repair_ ? kRepairPolicy : kOptionalPolicy;
+  const double factor = std::exp(policy.gain * (1 - late_share / policy.steady_late_share));
+  window_ = std::clamp(window_ * std::max(factor, kMaxDecreaseFactor), kMinWindow, kMaxWindow);
   interval_end_time_ = now + kAdjustmentInterval;
 }
 
-void BackgroundPacer::set_working(bool is_working, MonotonicTime now) {
-  work_end_time_ = is_working ? MonotonicTime::max() : now + kActivityLifetime;
+void BackgroundPacer::set_work(WorkKind kind, MonotonicTime now) {
+  work_end_time_ = kind == WorkKind::None ? now + kWorkLifetime : MonotonicTime::max();
+  if (kind != WorkKind::None) is_repair_ = kind == WorkKind::Repair;
 }
 
 }  // namespace reckon

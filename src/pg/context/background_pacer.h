@@ -7,23 +7,26 @@
 namespace reckon {
 
 // Decides how much background work a node may have in flight, from the latency that this work adds
-// to client requests. Pure. See journal/repair-pacing.md.
-//
-// The window counts the smallest steps of such work. A value below 1 is the share of the time in
-// which one step may run.
+// to client requests and to its own steps. Pure. See journal/repair-pacing.md.
 class BackgroundPacer {
  public:
-  // A heartbeat shows the queue on the node's link, which follows the reply to a read.
-  enum class SampleKind : uint8_t { Read, Write, Heartbeat };
+  // A heartbeat shows the queue on the node's link, which follows the reply to a read. A step shows
+  // the queues of the other nodes that take part in it.
+  enum class SampleKind : uint8_t { Read, Write, Heartbeat, Step };
+  // Optional work, such as encoding, restores no redundancy.
+  enum class WorkKind : uint8_t { None, Optional, Repair };
 
-  static constexpr double kMinWindow = 0.25;
-  static constexpr double kInitialWindow = 4;
+  // The window counts these.
+  static constexpr size_t kUnitBytes = 64 * kKiB;
+  static constexpr double kMinWindow = 1;
+  static constexpr double kInitialWindow = 2;
   static constexpr double kMaxWindow = 256;
 
   // Records an exchange that has succeeded at `now`.
   void record_latency(SampleKind kind, Duration latency, MonotonicTime now);
-  // Call it whenever background work starts, or none remains.
-  void set_working(bool is_working, MonotonicTime now);
+  void record_step(uint64_t size_bytes, Duration duration, MonotonicTime now);
+  // Call it whenever the most urgent work that is running or waiting changes.
+  void set_work(WorkKind kind, MonotonicTime now);
 
   // Returns kMaxWindow if the node has had no recent client request.
   double get_window(MonotonicTime now) const {
@@ -43,13 +46,14 @@ class BackgroundPacer {
 
   void adjust_window(MonotonicTime now);
 
-  std::array<Samples, 3> samples_;
+  std::array<Samples, 4> samples_;
   double window_ = kInitialWindow;
+  // Of the current or the last work.
+  bool is_repair_ = false;
   MonotonicTime traffic_end_time_ = MonotonicTime::min();
   // Until then, background work may delay a request.
   MonotonicTime work_end_time_ = MonotonicTime::min();
   MonotonicTime interval_end_time_ = MonotonicTime::min();
-  MonotonicTime last_decrease_time_ = MonotonicTime::min();
 };
 
 }  // namespace reckon

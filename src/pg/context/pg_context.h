@@ -41,9 +41,6 @@ struct PgContext {
   // Bound the peering attempts for which a request waits, and all other work at the monitors.
   SendWindow urgent_window{scheduler, options.urgent_window};
   SendWindow background_window{scheduler, options.background_window};
-  // For copy pages from holders that are down. Such a disk may hang for reads too, so they may take
-  // only one of the permits of `recovery_throttle`. It gets no samples, so its limit is constant.
-  SendWindow fallback_copy_window{scheduler, {.initial_limit = 1}};
   RequestId last_request_id{.client_id = scheduler.generate_random()};
   // Returns Replica::get_min_age(), or 0 for a pg that this node does not have.
   std::function<Duration(PgId, Sequence)> get_observed_age;

@@ -32,6 +32,7 @@ class RecoveryThrottle {
 
    private:
     RecoveryThrottle& throttle_;
+    bool is_repair_;
     uint64_t remaining_bytes_;
     Future<> grant_;
     std::multimap<size_t, Future<>>::iterator position_;
@@ -69,7 +70,11 @@ class RecoveryThrottle {
   static constexpr double kMinPermitCount = 2;
 
   size_t get_permit_limit() const;
-  void release_permit();
+  // Returns how many steps of the first waiter's kind fit in the pacer's window.
+  double count_steps_in_window() const;
+  // Returns how long the first waiter must wait so that steps larger than the window keep its rate.
+  Duration get_pause() const;
+  void update_work_kind();
   bool can_grant_permit() const;
   void schedule_grants();
 
@@ -88,9 +93,13 @@ class RecoveryThrottle {
   uint64_t recent_bytes_ = 0;
   MonotonicTime rate_start_time_;
   MonotonicTime last_page_time_ = MonotonicTime::min();
+  // The permits, granted or not, that do not have kLowestPriority.
+  size_t repair_permit_count_ = 0;
+  // Moving means of the bytes of a step.
+  double repair_step_bytes_ = 0;
+  double optional_step_bytes_ = kMiB;
   MonotonicTime last_grant_time_;
-  // Until then, only data with at most one copy gets a permit.
-  MonotonicTime pause_end_time_ = MonotonicTime::min();
+  MonotonicTime last_release_time_;
   Timer grant_timer_;
 };
 

@@ -34,46 +34,63 @@ class BackgroundPacerTest : public testing::Test {
 
 TEST_F(BackgroundPacerTest, WorkThatDelaysNoRequestGetsTheLargestWindow) {
   run_reads(1s, 1ms);
-  pacer_.set_working(true, now_);
-  EXPECT_EQ(run_reads(6s, 1ms), BackgroundPacer::kMaxWindow);
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
+  EXPECT_EQ(run_reads(12s, 1ms), BackgroundPacer::kMaxWindow);
 }
 
 TEST_F(BackgroundPacerTest, WindowStaysNearTheSizeThatAddsTheAllowedDelay) {
   run_reads(1s, 1ms);
-  pacer_.set_working(true, now_);
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
   const auto compute_latency = [](double window) { return 1ms + static_cast<int>(window) * 1ms; };
-  EXPECT_NEAR(run_requests(20s, Kind::Read, compute_latency), 20, 6);
+  EXPECT_NEAR(run_requests(20s, Kind::Read, compute_latency), 25, 5);
 }
 
 TEST_F(BackgroundPacerTest, RequestsThatWereSlowBeforeTheWorkDoNotLimitIt) {
   run_reads(1s, 200ms);
-  pacer_.set_working(true, now_);
-  EXPECT_EQ(run_reads(6s, 250ms), BackgroundPacer::kMaxWindow);
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
+  EXPECT_EQ(run_reads(12s, 250ms), BackgroundPacer::kMaxWindow);
 }
 
 TEST_F(BackgroundPacerTest, RareSlowRequestsDoNotLimitTheWork) {
   run_reads(1s, 1ms);
-  pacer_.set_working(true, now_);
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
   int index = 0;
-  EXPECT_EQ(run_requests(6s, Kind::Read, [&](double) { return ++index % 50 == 0 ? 90ms : 1ms; }),
+  EXPECT_EQ(run_requests(16s, Kind::Read, [&](double) { return ++index % 50 == 0 ? 90ms : 1ms; }),
             BackgroundPacer::kMaxWindow);
 }
 
 TEST_F(BackgroundPacerTest, WorkResumesAfterADelayThatItDoesNotCause) {
   run_reads(1s, 1ms);
-  pacer_.set_working(true, now_);
-  run_reads(500ms, 80ms);
-  EXPECT_LT(pacer_.get_window(now_), 1);
-  EXPECT_EQ(run_reads(12s, 80ms), BackgroundPacer::kMaxWindow);
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
+  run_reads(300ms, 80ms);
+  EXPECT_EQ(pacer_.get_window(now_), BackgroundPacer::kMinWindow);
+  EXPECT_EQ(run_reads(20s, 80ms), BackgroundPacer::kMaxWindow);
 }
 
 TEST_F(BackgroundPacerTest, HeartbeatsLimitTheWorkOnlyWhileClientsAreServed) {
   run_requests(1s, Kind::Heartbeat, [](double) { return 10ms; });
-  pacer_.set_working(true, now_);
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
   const auto get_long_latency = [](double) { return 70ms; };
   EXPECT_EQ(run_requests(1s, Kind::Heartbeat, get_long_latency), BackgroundPacer::kMaxWindow);
   run_reads(5ms, 1ms);
   EXPECT_LT(run_requests(500ms, Kind::Heartbeat, get_long_latency), 2);
+}
+
+TEST_F(BackgroundPacerTest, OptionalWorkStartsSlowly) {
+  run_reads(1s, 1ms);
+  pacer_.set_work(BackgroundPacer::WorkKind::Optional, now_);
+  run_reads(5s, 1ms);
+  EXPECT_NEAR(pacer_.get_window(now_), 2 * BackgroundPacer::kInitialWindow, 0.5);
+}
+
+TEST_F(BackgroundPacerTest, SlowStepsLimitTheWorkAlthoughLocalRequestsAreFast) {
+  run_reads(1s, 1ms);
+  pacer_.set_work(BackgroundPacer::WorkKind::Optional, now_);
+  for (int index = 0; index < 1000; ++index) {
+    run_reads(100ms, 1ms);
+    pacer_.record_step(kMiB, pacer_.get_window(now_) > 20 ? 200ms : 40ms, now_);
+  }
+  EXPECT_NEAR(pacer_.get_window(now_), 20, 3);
 }
 
 }  // namespace

@@ -133,6 +133,13 @@ Task<void> destroy_rack(SimulatedCluster& cluster, std::optional<CopyMeter>& met
   RECKON_ASSERT(result, "{}", result.error().message);
 }
 
+Task<void> enable_coding(SimulatedCluster& cluster) {
+  const CodingChange coding{ErasureProfile{8, 3}, /*encode_after=*/1s, /*min_coded_size_bytes=*/1};
+  const auto result =
+      co_await cluster.call_admin(UpdatePoolRequest{.pool = PoolId{1}, .coding = coding});
+  RECKON_ASSERT(result, "{}", result.error().message);
+}
+
 // Drains a rack for the first half of each period.
 Task<void> repeat_drains(SimulatedCluster& cluster, Duration period) {
   std::set<NodeId> node_ids;
@@ -194,6 +201,9 @@ void run_flap(const FlapOptions& flap) {
     if (second == flap.warmup_seconds && flap.fault == "drain") {
       admin_task.spawn(repeat_drains(cluster, flap.period_seconds * 1s));
     }
+    if (second == flap.warmup_seconds && flap.fault == "encode") {
+      admin_task.spawn(enable_coding(cluster));
+    }
     if (second == flap.warmup_seconds && flap.fault == "destroy") {
       admin_task.spawn(destroy_rack(cluster, copies));
     }
@@ -219,6 +229,7 @@ void run_flap(const FlapOptions& flap) {
             << " marked_down=" << get_event_counts()["monitor_node_marked_down"]
             << " marked_slow=" << get_event_counts()["monitor_node_marked_slow"]
             << " waited_for_peering=" << get_event_counts()["pg_request_waited_for_peering"]
+            << " encoded=" << get_event_counts()["pg_record_encoded"]
             << " copied_pages=" << get_event_counts()["pg_page_copied"] << '\n'
             << copies->format_summary(flap.get_link_bytes_per_second()) << '\n';
 }
@@ -229,11 +240,10 @@ int run_program(int argument_count, char** arguments) {
   FlapOptions flap;
   app.add_option("--seed", flap.seed);
   app.add_option("--fault", flap.fault,
-                 "Pauses, kills, drains or destroys a rack, pauses the monitor leader, or slows "
-                 "down a fixed or "
-                 "moving tenth of the nodes")
-      ->check(CLI::IsMember(
-          {"pause", "kill", "drain", "destroy", "election", "slow", "moving-slow", "none"}));
+                 "Pauses, kills, drains or destroys a rack, gives the pool an erasure code, pauses "
+                 "the monitor leader, or slows down a fixed or moving tenth of the nodes")
+      ->check(CLI::IsMember({"pause", "kill", "drain", "destroy", "encode", "election", "slow",
+                             "moving-slow", "none"}));
   app.add_option("--nodes", flap.node_count)->check(CLI::Range(4, 1000));
   app.add_option("--racks", flap.rack_count)->check(CLI::Range(4, 1000));
   app.add_option("--zones", flap.zone_count, "A pause or kill then hits the leader's whole zone")
