@@ -159,3 +159,10 @@ The p99 of all clients follows the steal of the last client machines, which lost
 Event loops wait for a core twice as long as they run, although one core of four is idle. The guess was that the kernel wakes them on a busy core.
 Pinning cut that wait by a fifth, and raised the write p99. The tunnel's two processes take 1.1 cores at a higher priority than the nodes, so
 they preempt the loops wherever those run.
+
+## With single-request reads, segment reuse and erasure coding
+
+### What bounds a zone failure, and the conversion of a pool?
+
+Open. On one machine, 32,768 pgs peer through monitors that share cores and a disk with the nodes, and encoding shares one disk with the reads.
+Both therefore run on 45 storage and 30 client machines first.
