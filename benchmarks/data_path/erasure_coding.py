@@ -18,8 +18,9 @@ from harness.processes import wait_until
 
 CODED_POOL = "coded"
 YOUNG_SHARE = 0.05
-# Longer than the time for which the garbage of a segment must be stable.
-STABLE_DISK_USE_S = 30
+# Below and above the time for which the garbage of a cold segment must be stable.
+BUDGET_COMPACTION_S = 10
+STABLE_DISK_USE_S = 25
 CACHE_OPTIONS = ("store.object_cache_size", "store.large_object_cache_size",
                  "node.decoded_cache_size")
 
@@ -79,13 +80,17 @@ class CodingBenchmark:
                                code=self.code)
 
     def measure_space(self) -> Row:
-        """`used_per_live` omits the spare segment files, which count as free space."""
+        """`used_per_live` omits the spare segment files, which count as free space.
+        `before_cold` is that ratio before any segment is cold."""
+        time.sleep(BUDGET_COMPACTION_S)
+        budget_bytes = self.sum_metric("reckon_store_used_bytes")
         self.wait_for_stable_disk_use()
         coded_pool = self.get_coded_pool()
         live_bytes = self.sum_metric("reckon_store_live_bytes")
         row = {"size_mib": coded_pool["size_bytes"] / 2**20,
                "disk_per_live": self.measure_disk_bytes() / live_bytes,
                "used_per_live": self.sum_metric("reckon_store_used_bytes") / live_bytes,
+               "before_cold": budget_bytes / live_bytes,
                "live_per_byte": live_bytes / coded_pool["size_bytes"]}
         self.cluster.run_cli("pool", "set", CODED_POOL, "--encode-after=1d")
         young_count = round(self.options.objects * YOUNG_SHARE / (1 - YOUNG_SHARE))
