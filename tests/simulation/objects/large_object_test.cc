@@ -49,6 +49,25 @@ TEST_F(LargeObjectTest, RangeReadTouchesOnlyItsChunks) {
   }
 }
 
+TEST_F(LargeObjectTest, ReplyHasAllOfARangeOrNoneOfIt) {
+  const std::string data = generate_data(3 * kChunkSize);
+  ASSERT_TRUE(put_data(kKey, data));
+  const auto read_head = [&](ByteRange range) {
+    const ReadRequest request{.key = make_object_key(kKey), .content_range = range};
+    return cluster.wait_for(router.read_key(kPool, request, {})).value();
+  };
+  const ReadResult head = read_head({.offset = 50});
+  EXPECT_EQ(head.content.pieces.at(0).view(), data.substr(50));
+
+  const Manifest manifest = decode_manifest(head.data, data.size()).value();
+  const UploadKeys keys{hash_object_name(kKey), manifest.upload_id};
+  const Mutation deletion{.object = {keys.make_chunk_key(manifest.extents.at(0).id, 1)}};
+  ASSERT_TRUE(cluster.wait_for(router.mutate_key(kPool, deletion, 1s)));
+  EXPECT_TRUE(read_head({.offset = 50}).needs_chunk_reads());
+  EXPECT_EQ(get_data(kKey), "corrupt");
+  EXPECT_EQ(get_data(kKey, {.offset = 2 * kChunkSize}), data.substr(2 * kChunkSize));
+}
+
 TEST_F(LargeObjectTest, StreamIsInvisibleUntilItFinishes) {
   ASSERT_TRUE(put_data(kKey, "old"));
   std::string data;
