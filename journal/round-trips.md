@@ -1,0 +1,85 @@
+# Round trips of an independent client
+
+## Problem
+
+A client that starts one operation a second on 600 nodes opens a connection for nearly each. At full size, `video-real` took 1.86 sends and
+1.04 handshakes for an operation, and missed its SLO with more than half of the cores idle. Each serial step is a chance to wait for a stolen
+core, so we counted those instead of sends.
+
+`benchmarks.data_path.round_trips` delays each packet by 10 ms in a TUN device, and divides latencies by the round trip. It has 60 nodes on
+tmpfs, and setup F's MTU of 60,000. Most connections, also those between nodes, are new.
+
+**We expected the requests to be the cost, and most of it was TCP's receive window.** A get of 667 kB is one request, and took 9 round trips.
+
+## Changes
+
+| Change | Why |
+|---|---|
+| The reply with a manifest has the requested content, up to 4 MiB. | A get read the manifest from one member, then one chunk from a second, then the rest from a third. |
+| A writer sends four chunks without waiting for its marker. | The marker, the first chunk, the others and the manifest were four serial commits, and the bulk connection opened only after the first. |
+| Each socket starts with a receive window of 1 MiB. | Linux starts with 64 KiB, which is one segment at this MTU. The congestion window starts at ten. |
+| The share of large reads is a plain mean of a client's first reads, without stats and short ranges. | A new client sent three datagrams that could only be redirected, and now sends one. |
+
+Each cell is the p50 in round trips. The first and last columns are medians (ranges) of three concurrent runs on a busy machine, and the others one run.
+
+| Load | 405c2df | 77e3505f | The first two changes | The window too | All, fee25185 |
+|---|---|---|---|---|---|
+| Get of 667 kB | 9.0 (8.4-10.3) | 8.5 | 8.5 | 4.3 | 4.3 (4.3-4.4) |
+| Get of 3 MiB | 15 (14-17) | 20 | 18 | 6.1 | 6.3 (6.2-6.3) |
+| Put of 667 kB | 18 (18-18) | 21 | 21 | 8.6 | 8.6 (8.6-8.8) |
+| Put of 3 MiB | 35 (33-38) | 47 | 37 | 14 | 11.5 (10.9-11.6) |
+| `video-real`, read p99 | 28 (27-33) | 27 | 33 | 22 | 8.0 (6.8-8.4) |
+| Its write p99 | 44 (44-49) | 46 | 51 | 13 | 13 (12-13) |
+| Its sends | 1.58 (1.42-1.61) | 1.57 | 1.43 | 2.56 | 1.22 (1.12-1.28) |
+| Its handshakes | 0.73 (0.70-0.75) | 0.79 | 0.72 | 0.72 | 0.61 (0.60-0.68) |
+| Its client CPU, us | 1,130 (990-1,340) | 1,000 | 1,010 | 2,600 | 790 (770-960) |
+
+A run has 250 objects, so one popular file of many chunks can dominate it, which probably happened in the fourth column. A second run of 77e3505f had 9.4, 13, 15 and 29 in the first four rows.
+One reply alone gains little, because one connection then grows its window for all the bytes. With an MTU of 1,500, the congestion window is the limit: a get
+of 667 kB took 9.7 round trips against 9.8, and one of 3 MiB 18 against 20, in one run that the delaying process may have slowed.
+
+Long-lived clients at ten operations a second took 1.17 sends. About 0.06 of the excess is the puts of several chunks, and 0.04 the gets above 4 MiB.
+
+## The receive window
+
+Bare TCP through the same device, with an exchange in place of the TLS handshake. Cells are the round trips for 100 kB / 667 kB / 4 MiB, one run each.
+
+| Buffer | Get, MTU 60,000 | Put, MTU 60,000 | Get, MTU 9,000 | Get, MTU 1,500 |
+|---|---|---|---|---|
+| Default | 4.1 / 7.5 / 18 | 4.1 / 10.4 / 28 | 4.2 / 7.5 / 11.8 | 6.2 / 8.9 / 11.8 |
+| 4 MiB, after the connection | 4.1 / 5.3 / 7.6 | 4.1 / 5.3 / 7.5 | 4.2 / 6.5 / 9.3 | 6.2 / 9.1 / 11.8 |
+| 4 MiB, before it | 3.1 / 4.1 / 6.2 | 3.1 / 4.1 / 6.2 | 4.1 / 6.2 / 9.1 | 6.2 / 9.0 / 11.6 |
+| 1 MiB, before it (chosen) | 3.1 / 4.1 / 6.2 | 3.1 / 4.1 / 6.3 | | |
+
+`SO_RCVBUF` would end the buffer's automatic growth, and is capped by `net.core.rmem_max`. Raising `SO_RCVLOWAT` and lowering it again enlarges the buffer with
+neither effect. A connection that its server does not read can now hold 2 MiB of kernel memory from its start, within `net.ipv4.tcp_mem`. Older kernels also
+derive the window scale from that value, which would limit a connection to about 2 MiB in flight. Only Linux 7.3 was measured.
+
+## One reply, not a stream of them
+
+| Option | Assessment |
+|---|---|
+| The node pushes each chunk as a further reply | Not built. Hedges, relays and timeouts would need a second form for replies that have no request. A connection for each member is also faster for a long object. |
+| One reply, with all of the range or none (chosen) | It is an ordinary attempt, and the client treats it as an inline object. The pieces are encoded as one string, so neither end copies them. Nodes of 0.4 ignore the field, and any failure leaves only the manifest. |
+| A limit of 8 or 16 MiB | Not built. A small request can wait behind the reply, on the same connection. |
+
+A timeout applies to each chunk, so it must restart during such a reply, but not during that of a smaller object. The size in the frame's header tells them apart.
+The first test on a slow link showed three members sending 4 MiB each: losers were cancelled by the size that the client expected, and now also by that header.
+
+## Chunks beside the marker
+
+The primary evaluates a chunk's condition on the pending marker, so the order of arrival suffices. A chunk that arrives first fails its condition and is sent again.
+That takes a lost datagram, or a marker that needs a handshake when the chunk does not. Otherwise a put's body is not repeated after a timeout: the client sends a
+ping behind it, and a primary an empty append.
+
+**The first version replicated whole streams on the connection for small appends.** A pg changes its channel only while no append is in flight, and the marker now was.
+A stream's marker is therefore replicated on the bulk connection.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| A connection beside each datagram that may be redirected | It saves one round trip in a client's lifetime, and costs each client of small objects a handshake during start-up. |
+| TCP Fast Open | It would save one of a get's four round trips, but a server needs `net.ipv4.tcp_fastopen` changed. |
+| TLS early data | It would save another, but can be replayed ([resumed-connections.md](resumed-connections.md)). |
+| One request for a put of up to 4 MiB | It would save the manifest's commit, about 3 of 11.5 round trips, and 0.06 sends. A mutation has at most three keys, two of them small. |
