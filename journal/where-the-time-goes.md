@@ -164,5 +164,13 @@ they preempt the loops wherever those run.
 
 ### What bounds a zone failure, and the conversion of a pool?
 
-Open. On one machine, 32,768 pgs peer through monitors that share cores and a disk with the nodes, and encoding shares one disk with the reads.
-Both therefore run on 45 storage and 30 client machines first.
+On one machine, 32,768 pgs peer through monitors that share cores and a disk with the nodes, and encoding shares one disk with the reads.
+Both therefore ran on 45 storage and 30 client machines first, once each, at commit 8def6499.
+
+- **The zone failure held.** At 130,000 operations a second no operation failed, and the longest stall was 2.5 s for a kill and 2.6 s for a cut-off.
+- **The conversion was not paced.** It encoded 14 of 17 GB in 6 s, and write p99 rose from 213 to 1,835 ms. Each node had three foreground puts a second, too few for the pacer to see,
+  and the delay arose at the shards' holders. Background work now starts slowly, and also watches its own delay.
+
+### What do the changes gain at full size?
+
+Open. The required figures are defined on setup F, where the tunnel costs five times as much for each operation as at a tenth of the size.
