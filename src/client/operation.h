@@ -78,6 +78,10 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   const std::optional<Error>& get_last_error() const { return last_error_; }
   // Whether `attempt` is on Channel::Data, behind requests that have no reply yet.
   bool is_pipelined(const Attempt& attempt) const;
+  bool is_transferring() const {
+    return std::ranges::any_of(history_.attempts, &Attempt::is_transferring);
+  }
+  bool is_waiting_for_window() const { return permit_.is_waiting(); }
   // No further attempt is a datagram.
   void require_connection() { history_.allows_datagrams = false; }
   // False if every attempt so far is known to have had no effect.

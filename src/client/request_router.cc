@@ -1,5 +1,6 @@
 #include "client/request_router.h"
 
+#include "client/cache_read.h"
 #include "client/version_floor.h"
 #include "common/event_counter.h"
 
@@ -73,16 +74,21 @@ class ReadOperation final : public Operation {
 
   void report_success(ReadResult result) {
     const uint64_t length = request_.range.get_clamped_length(result.info.size_bytes);
-    const bool is_data_omitted =
-        (was_pipelined_ || was_datagram_) && result.data.empty() && length > 0;
+    const bool is_data_omitted = (was_pipelined_ || was_datagram_ || result.cache_node_count > 0) &&
+                                 result.data.empty() && length > 0;
+    const CachedVersion version = CachedVersion::from_info(result.info);
     add_version_floor(result.info, pool_.version_floor);
     add_version_floor(result.purge_floor, pool_.version_floor);
     ClientContext& context = router_.get_context();
     if (result.is_hot) context.hot_keys.mark_hot(get_location().key_hash);
+    if (request_.accepts_cache_nodes) {
+      context.hot_keys.set_cache_node_count(get_location().key_hash, result.cache_node_count);
+    }
     if (!is_data_omitted) {
       context.record_read_size(std::max(length, result.content.size()), request_.range.length);
       return std::exchange(on_done_, nullptr)(std::move(result));
     }
+    if (result.cache_node_count > 0) return read_cached_data(std::move(result), version, length);
     // The clients of different zones already read from different members.
     if (result.is_hot && !request_.is_for_fence && context.options.zone.empty()) {
       member_selector_ = context.scheduler.generate_random();
@@ -96,6 +102,30 @@ class ReadOperation final : public Operation {
   }
 
  private:
+  // `head` is the result without its data. It was current during the call, which orders the read.
+  void read_cached_data(ReadResult head, CachedVersion version, uint64_t length) {
+    router_.get_context().record_read_size(length, request_.range.length);
+    const uint32_t cache_node_count = head.cache_node_count;
+    read_cache_node(
+        router_, get_location(), cache_node_count,
+        {.key = request_.key, .range = {request_.range.offset, length}, .cached_version = version},
+        get_remaining_time(),
+        [this, self = boost::intrusive_ptr(this), head = std::move(head), length](
+            std::optional<ReadResult> cached, Duration remaining_time) mutable {
+          if (cached) {
+            // A member that omits the data because of `length_limit` may omit the metadata too.
+            head.metadata = std::move(cached->metadata);
+            head.data = std::move(cached->data);
+            return std::exchange(on_done_, nullptr)(std::move(head));
+          }
+          request_.accepts_cache_nodes = false;
+          router_.start_operation(*new ReadOperation(
+              router_, std::move(pool_), get_location(),
+              router_.get_context().scheduler.generate_random(), std::move(request_),
+              {remaining_time, Channel::Bulk}, length, std::move(on_done_)));
+        });
+  }
+
   ReplicaSet get_targets(const RoutingMap& map, PgId pg) const override {
     const ClientContext& context = get_session().context;
     const bool needs_primary = request_.intent && context.scheduler.get_time() - get_start_time() <
@@ -291,6 +321,22 @@ void RequestRouter::send_read(std::string_view pool, ReadRequest request, CallOp
                            });
   }
   const uint64_t key_hash = get_key_hash(request.key);
+  if (const uint32_t cache_node_count = get_context().hot_keys.get_cache_node_count(key_hash);
+      cache_node_count > 0 && request.range.length > 0 && is_content_chunk_key(request.key)) {
+    return read_cache_node(
+        *this, {pool_info->id, key_hash}, cache_node_count,
+        {.key = request.key, .range = request.range, .cached_version = CachedVersion()},
+        options.timeout,
+        [this, pool = std::string(pool), request, channel = options.channel,
+         on_done = std::move(on_done)](std::optional<ReadResult> cached,
+                                       Duration remaining_time) mutable {
+          if (cached) return on_done(std::move(*cached));
+          read_key(pool, std::move(request), {remaining_time, channel}, std::move(on_done));
+        });
+  }
+  request.accepts_cache_nodes = get_key_space(request.key) == KeySpace::Object &&
+                                !request.is_for_fence &&
+                                !get_context().options.reads_only_from_primary;
   // The chunks of an object share `key_hash`. Each has its own preferred member, so that a stream
   // uses every member and each chunk is cached once.
   uint64_t member_selector =

@@ -14,7 +14,7 @@ class HotKeyDetector {
   bool record_read(uint64_t key_hash) {
     Slot& slot = get_slot(key_hash);
     const auto fingerprint = static_cast<uint16_t>(key_hash);
-    if (slot.vote_count == 0) slot.fingerprint = fingerprint;
+    if (slot.vote_count == 0) slot = {fingerprint};
     if (slot.fingerprint != fingerprint) {
       --slot.vote_count;
       return false;
@@ -28,6 +28,15 @@ class HotKeyDetector {
     get_slot(key_hash) = {static_cast<uint16_t>(key_hash), 2 * kHotVoteCount};
   }
 
+  // Has no effect unless the key is hot.
+  void set_cache_node_count(uint64_t key_hash, uint32_t count) {
+    if (is_hot(key_hash))
+      get_slot(key_hash).cache_node_count = std::min<uint32_t>(count, UINT8_MAX);
+  }
+  uint32_t get_cache_node_count(uint64_t key_hash) {
+    return is_hot(key_hash) ? get_slot(key_hash).cache_node_count : 0;
+  }
+
   bool is_hot(uint64_t key_hash) {
     const Slot& slot = get_slot(key_hash);
     return slot.fingerprint == static_cast<uint16_t>(key_hash) && slot.vote_count >= kHotVoteCount;
@@ -38,7 +47,9 @@ class HotKeyDetector {
 
   struct Slot {
     uint16_t fingerprint = 0;
-    uint16_t vote_count = 0;
+    uint8_t vote_count = 0;
+    // As in ReadResult.
+    uint8_t cache_node_count = 0;
   };
 
   Slot& get_slot(uint64_t key_hash) { return slots_[(key_hash >> 32) % slots_.size()]; }

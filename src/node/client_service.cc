@@ -55,7 +55,6 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
                                     ReadRequest& request, auto on_done) {
   const uint64_t key_hash = get_key_hash(request.key);
   const PgId pg = get_pg(pool, key_hash);
-  const bool is_chunk = get_key_space(request.key) == KeySpace::Chunk;
   std::optional<MonotonicTime> fence_time;
   if (request.is_for_fence) {
     stamp_time_ = std::max(scheduler_.get_time(), stamp_time_ + 1ns);
@@ -68,33 +67,35 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
   if (request.renews_reader_lease) {
     pg_host_->get_context().reader_leases.renew_lease(pg, request.key);
   }
-  pg_host_->read_object_for_reply(
-      pg, std::move(request.key), request.range,
-      [this, pg, key_hash, is_chunk, fence_time, content_range = request.content_range,
-       start_time = scheduler_.get_time(),
-       on_done = std::move(on_done)](Result<StoredObject> object) mutable {
-        if (!object) return on_done(forward_error(object));
-        if (object->info.is_disputed) return on_done(make_dispute_error());
-        statistics_.reads.data_bytes += object->data.size();
-        ReadResult result{std::move(object->info), std::move(object->metadata),
-                          std::move(object->data)};
-        result.is_hot =
-            !is_chunk && result.info.size_bytes >= kMinBulkSize && hot_keys_.record_read(key_hash);
-        if (fence_time) {
-          add_version_age(result, pg_host_->find_replica(pg), pg_host_->get_context());
-          if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
-          result.stamp = {*clock_id_, *fence_time};
-        }
-        if (!content_range || result.info.kind != ObjectKind::Manifest || result.is_hot) {
-          return on_done(std::move(result), get_read_delay(*pg_host_, pg, start_time));
-        }
-        content_reader_.add_content(
-            *pg_host_, pg, key_hash, *content_range, std::move(result),
-            [this, pg, start_time, on_done = std::move(on_done)](ReadResult extended) mutable {
-              statistics_.reads.data_bytes += extended.content.size();
-              on_done(std::move(extended), get_read_delay(*pg_host_, pg, start_time));
-            });
-      });
+  auto handle_object = [this, pg, read = HotObjectReferrer::describe_read(request, key_hash),
+                        fence_time, content_range = request.content_range,
+                        start_time = scheduler_.get_time(),
+                        on_done = std::move(on_done)](Result<StoredObject> object) mutable {
+    if (!object) return on_done(forward_error(object));
+    if (object->info.is_disputed) return on_done(make_dispute_error());
+    ReadResult result{std::move(object->info), std::move(object->metadata),
+                      std::move(object->data)};
+    hot_object_referrer_.mark_hot_object(pg, read, result);
+    statistics_.reads.data_bytes += result.data.size();
+    if (fence_time) {
+      add_version_age(result, pg_host_->find_replica(pg), pg_host_->get_context());
+      if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
+      result.stamp = {*clock_id_, *fence_time};
+    }
+    if (!content_range || result.info.kind != ObjectKind::Manifest || result.is_hot) {
+      return on_done(std::move(result), get_read_delay(*pg_host_, pg, start_time));
+    }
+    content_reader_.add_content(
+        *pg_host_, pg, read.key_hash, *content_range, std::move(result),
+        [this, pg, start_time, on_done = std::move(on_done)](ReadResult extended) mutable {
+          statistics_.reads.data_bytes += extended.content.size();
+          on_done(std::move(extended), get_read_delay(*pg_host_, pg, start_time));
+        });
+  };
+  if (request.cached_version)
+    return hot_object_cache_.read_object(pg, request, std::move(handle_object));
+  pg_host_->read_object_for_reply(pg, std::move(request.key), request.range,
+                                  std::move(handle_object));
 }
 
 void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
@@ -301,6 +302,8 @@ ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, M
       maps_(maps),
       keys_(keys),
       headers_(options.map_resend_interval, scheduler, maps, clock),
+      hot_object_referrer_(options.hot_objects, messenger, pg_host_),
+      hot_object_cache_(options.hot_objects, scheduler, messenger, maps),
       tracker_(options, scheduler, messenger, maps, std::move(find_ip)),
       reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads,
              fair_scheduler_.get_read_scheduler()},

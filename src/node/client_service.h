@@ -1,9 +1,10 @@
 #pragma once
 
-#include "common/hot_key_detector.h"
 #include "node/access_key_table.h"
 #include "node/client_statistics.h"
 #include "node/content_reader.h"
+#include "node/hot_object_cache.h"
+#include "node/hot_object_referrer.h"
 #include "node/reply_header_builder.h"
 #include "node/request_tracker.h"
 
@@ -100,8 +101,8 @@ class ClientService {
   // Of the last ReadStamp. Two writes with equal times would not wait for each other.
   MonotonicTime stamp_time_ = MonotonicTime::min();
   ReplyHeaderBuilder headers_;
-  // Counts only the reads of large objects, and not those of their chunks.
-  HotKeyDetector hot_keys_;
+  HotObjectReferrer hot_object_referrer_;
+  HotObjectCache hot_object_cache_;
   ClientStatistics statistics_;
   RequestTracker tracker_;
   FairScheduler fair_scheduler_{options_.scheduler, scheduler_};

@@ -2,6 +2,7 @@
 
 #include "common/admission_counter.h"
 #include "map/map_history.h"
+#include "node/hot_object_options.h"
 #include "node/peer_health.h"
 #include "pg/host/pg_host.h"
 #include "protocol/mount_point.h"
@@ -63,6 +64,7 @@ struct NodeOptions {
 
   MapHistoryOptions map_history;
   PeerHealthOptions peer_health;
+  HotObjectOptions hot_objects;
   PgOptions pg;
 };
 

@@ -6,6 +6,7 @@
 
 #include "common/byte_chain.h"
 #include "map/cluster_map.h"
+#include "protocol/cached_version.h"
 #include "protocol/object.h"
 #include "protocol/slow_node.h"
 #include "runtime/transport.h"
@@ -99,6 +100,9 @@ struct ReadResult {
   bool is_hot = false;
   // All of ReadRequest::content_range, or nothing. `data` is the manifest in both cases.
   ByteChain content;
+  // Only with ReadRequest::accepts_cache_nodes. If it is not 0, the content should be read from one
+  // of this many cache nodes, and the `data` of an inline object is omitted.
+  uint32_t cache_node_count = 0;
 
   // Returns whether the content of the requested range must be read from the chunks.
   bool needs_chunk_reads() const { return info.kind == ObjectKind::Manifest && content.empty(); }
@@ -148,8 +152,16 @@ struct ReadRequest {
   // If the key has a manifest, the member may add this range of the content to its reply, unless
   // that is longer than its `length_limit` or kMaxContentSize. Nodes of 0.4 ignore it.
   std::optional<ByteRange> content_range;
+  bool accepts_cache_nodes = false;
+  // Feature level 5. Any node serves this version of an inline object, or this chunk, whether or
+  // not it is current. So only the reply of a member may have led to the request.
+  std::optional<CachedVersion> cached_version;
 
-  bool is_valid() const { return is_valid_key(key); }
+  bool is_valid() const {
+    if (!cached_version) return is_valid_key(key);
+    return is_valid_key(key) && !is_for_fence && !content_range &&
+           (get_key_space(key) == KeySpace::Object || is_content_chunk_key(key));
+  }
 };
 
 enum class ConditionKind : uint8_t {

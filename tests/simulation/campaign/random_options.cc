@@ -97,6 +97,16 @@ void draw_store_options(SeededRandom& random, StoreOptions& options) {
   options.scrub_interval = random.draw_element<Duration>({2s, 10s});
 }
 
+void draw_hot_object_options(SeededRandom& random, HotObjectOptions& options) {
+  if (random.draw_bool(0.6)) return;
+  options = {.min_read_size_bytes = random.draw_element({1U, 200U}),
+             .reads_per_cache_node = random.draw_element({0.25, 1.0, 2.0}),
+             .bytes_per_cache_node = 0.25,
+             .min_share = 0,
+             .cache_bytes = random.draw_element({32 * kKiB, kMiB}),
+             .cache_lifetime = random.draw_element<Duration>({200ms, 10s})};
+}
+
 void draw_datagram_options(SeededRandom& random, ClusterOptions& options) {
   options.client.uses_datagrams = random.draw_bool(0.8);
   vary_option(random, options.client.max_datagram_rate, {4, 1000, 1000});
@@ -158,6 +168,12 @@ ClusterOptions draw_cluster_options(SeededRandom& random, bool is_coded) {
   vary_option(random, options.client.send_timeout, {200ms, 2s});
   if (random.draw_bool(0.3)) draw_cpu_options(random, options);
   draw_datagram_options(random, options);
+  draw_hot_object_options(random, options.node.hot_objects);
+  if (random.draw_bool(0.3)) {
+    for (uint32_t id = 0; id < options.node_count; ++id) {
+      options.client.contact_addresses.push_back(fmt::format("node{}:7000", id));
+    }
+  }
   if (is_coded) {
     draw_coding(random, options);
     return options;

@@ -99,6 +99,8 @@ void MapChecker::check_read(const ObservedCall<ReadRequest>& call) {
   const SimulatedNode& node = *cluster_.find_node(call.server);
   const Epoch request_epoch = call.request.header.map_stamp.epoch;
   check_map_update(node, request_epoch, call.reply.header.map_update);
+  // The version came from a member's reply, and the linearizability check covers the data.
+  if (call.request.cached_version) return;
   const auto permits_read = [&](const MapPointer& map) {
     return map && map->get_epoch() >= request_epoch &&
            std::ranges::count(find_owners(*map, call.request.pool, call.request.key),

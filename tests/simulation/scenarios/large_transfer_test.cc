@@ -11,7 +11,7 @@ namespace {
 
 class LargeTransfer : public testing::Test {
  protected:
-  LargeTransfer() {
+  explicit LargeTransfer(FeatureLevel level = kMaxFeatureLevel) : feature_level(level) {
     cluster.get_network().add_frame_observer([this](const SentFrame& sent) {
       if (sent.frame.get_body_size() < kMinBulkSize) return;
       if (sent.frame.type == ReadRequest::kType) ++reply_counts[sent.source];
@@ -28,18 +28,24 @@ class LargeTransfer : public testing::Test {
 
   std::map<const SimulatedMachine*, int> reply_counts;
   int body_count = 0;
+  const FeatureLevel feature_level;
   CheckedCluster cluster{/*seed=*/1,
                          {.store = {.index_kind = IndexKind::Memory,
                                     .min_segment_bytes = 16 * kMiB,
                                     .max_segment_bytes = 16 * kMiB},
-                          .client = {.uses_datagrams = true}},
+                          .client = {.uses_datagrams = true},
+                          .feature_level = feature_level},
                          /*durability_check_fraction=*/0};
   FrameHolds holds{cluster.get_network()};
   SimulatedClient& writer = cluster.add_client();
 };
 
 // The parameter is the size of the object, which has one inline version or two chunks.
-class HotObject : public LargeTransfer, public testing::WithParamInterface<size_t> {};
+class HotObject : public LargeTransfer, public testing::WithParamInterface<size_t> {
+ protected:
+  // At this level there are no cache nodes.
+  HotObject() : LargeTransfer(kMinFeatureLevel) {}
+};
 
 TEST_P(HotObject, ClientsThatReadItOnceUseEveryMember) {
   constexpr int kReaderCount = 60;
@@ -97,8 +103,10 @@ TEST_F(LargeTransfer, ChunksBehindAPendingMarkerAreReplicatedOnBulkConnections) 
   cluster.run_for(80ms);
   const ReplicaSet members = cluster.get_replica_set(cluster.locate_key("key"));
   for (const NodeId member : std::span(members).subspan(1)) {
-    EXPECT_TRUE(cluster.get_node(members[0]).get_process().get_transport().is_connected(
-        cluster.get_node(member).get_destination(), Channel::Bulk));
+    EXPECT_TRUE(cluster.get_node(members[0])
+                    .get_process()
+                    .get_transport()
+                    .is_connected(cluster.get_node(member).get_destination(), Channel::Bulk));
   }
   holds.release_frames(replies);
   EXPECT_TRUE(cluster.wait_for(put));
