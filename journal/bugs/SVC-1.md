@@ -88,7 +88,19 @@ Seeds 9403492 and 9403582 missed the bound at 405c2df. In both, an idle client p
 **Still open.** Of 4,000 seeds from 72000000, on the first version of that policy, two missed the bound. 56 stalls took 3 to 4 s, and 2 took 4 to 5 s. In 72003724, three of the pg's four members were cut off from
 the core. After an election the leader marked the primary down at 3.0 s, and its successor only then began to search for paths to its peers. The client's requests
 reached the pg, which refused them as peering. The servers find such nodes one after another. In 72003878, an election
-preceded the marking down of a node without a path to its peers, at 4.7 s. Neither has a scripted scenario yet.
+preceded the marking down of a node without a path to its peers, at 4.7 s.
+
+At 77e3505f, 4,000 seeds from 81000000 had no miss, so `IsolatedSuccessors` scripts the first case: of 14 nodes, two members and three substitutes reach
+only two of five monitors, while the leader fails.
+
+| The isolated nodes | Stall, six seeds | Why |
+|---|---|---|
+| Reach each other | 2.8 to 3.5 s | The primary asks them to relay, and their failed pings start their own searches. |
+| Reach no node | 7.0 s; 10.5 s with R = 5 | Each is found only as the primary. The member in the core probes nothing until it is the primary itself. |
+
+The second row is the expected failure. The election is not its cause: it overlaps the first search. A fix must make a node of the core search early,
+since its failed pings reveal up to 12 further nodes at once. None was built. A trigger in the leader races with the marking down of the reporter, after which
+nobody probes it, and one in each sealed member would add pings to every failure of a rack.
 
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.
 The earlier relays also made more calls to hot keys fail, which has been corrected ([SVC-7](SVC-7.md)).

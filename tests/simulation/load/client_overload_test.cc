@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/open_loop_load.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -70,6 +71,25 @@ TEST_F(ClientOverloadTest, ClientsThatAreCutOffForFiveSecondsHaveNoFailure) {
   load->finish_operations();
   EXPECT_EQ(load->summarize_interval(0s, 45s).failure_count, 0);
   EXPECT_TRUE(load->summarize_interval(35s, 45s).meets_steady_slo());
+}
+
+// The shared core carries the rate, but not the repetitions and handshakes after the cut-off too.
+TEST_F(ClientOverloadTest, BusyClientsThatAreCutOffForFiveSecondsHaveNoFailure) {
+  constexpr double kRate = 2100;
+  ClusterOptions options = make_options(12, {.machines_per_cpu = 300, .cpu = {.slowdown = 10}});
+  options.network.retransmit_timeout = 4s;
+  ASSERT_NO_FATAL_FAILURE(start_cluster(options, 300));
+  load->run_at_rate(600, 3s);
+  load->run_at_rate(kRate, 5s);
+  for (const SimulatedClient& client : cluster->get_clients()) {
+    cluster->get_network().isolate_machine(client.get_machine());
+  }
+  load->run_at_rate(kRate, 5s);
+  cluster->get_network().heal_partitions();
+  load->run_at_rate(kRate, 10s);
+  load->finish_operations();
+  EXPECT_TRUE(load->summarize_interval(4s, 7s).meets_steady_slo());
+  expect_known_bug("SVC-5", [&] { EXPECT_EQ(load->summarize_interval(0s, 23s).failure_count, 0); });
 }
 
 // The shared core can send and receive 1,000 operations a second, or make 130 handshakes.
