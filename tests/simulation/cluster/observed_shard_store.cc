@@ -2,7 +2,13 @@
 
 namespace reckon::simulation {
 
+// The write becomes durable even if its caller is cancelled.
 Task<Result<uint64_t>> ObservedShardStore::write_shard(PgId set, Shard shard) {
+  const Future<Result<uint64_t>> write = start_task(writes_, observe_write(set, std::move(shard)));
+  co_return co_await write;
+}
+
+Task<Result<uint64_t>> ObservedShardStore::observe_write(PgId set, Shard shard) {
   const ShardId id = shard.header.get_id();
   const auto write = pending_writes_.insert(pending_writes_.end(), {set, id});
   const Result<uint64_t> content_hash = co_await shards_.write_shard(set, std::move(shard));

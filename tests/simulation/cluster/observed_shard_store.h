@@ -56,12 +56,14 @@ class ObservedShardStore final : public ShardStore {
     bool is_removed = false;
   };
 
+  Task<Result<uint64_t>> observe_write(PgId set, Shard shard);
   void record_removal(PgId set, std::optional<ShardId> id);
 
   ShardStore& shards_;
   SimulatedNode& node_;
   ShardObserver* observer_;
   std::list<PendingWrite> pending_writes_;
+  TaskScope writes_;
 };
 
 }  // namespace reckon::simulation
