@@ -144,8 +144,12 @@ Task<void> SlotRepairer::repair_record(DamagedRecord damaged) {
 Task<Result<void>> SlotRepairer::restore_shards(StoredObject record, SlotSet slots) {
   const Result<Locator> locator = parse_locator(record);
   RECKON_CO_RETURN_IF_ERROR(locator);
-  const CodedRecord coded{context_.pg, context_.table, ShardId::from_locator(record.info),
-                          *locator};
+  // The listing has shown that the current holders of `slots` lack the shard.
+  const auto sources = std::make_shared<SlotTable>(*context_.table);
+  for (const SlotIndex slot : list_slot_indexes(slots)) {
+    sources->slots[slot].holders.erase(sources->slots[slot].holders.begin());
+  }
+  const CodedRecord coded{context_.pg, sources, ShardId::from_locator(record.info), *locator};
   const Result<ShardDecoder> decoder = co_await context_.holders.fetch_shards(coded, slots);
 
   TaskScope tasks;
