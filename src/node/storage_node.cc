@@ -127,6 +127,7 @@ HeartbeatRequest StorageNode::build_heartbeat() {
     report.has_overdue_peering = pg_host_->has_overdue_peering(report.peering_pgs);
     report.recovery = pg_host_->get_context().recovery_throttle.get_progress();
     report.damage = pg_host_->get_damage_report();
+    report.has_corrupt_objects |= pg_host_->get_shard_service().has_corrupt_shards();
     clients_.sample_request_stages();
   }
   return {.cluster_id = options_.cluster_id,

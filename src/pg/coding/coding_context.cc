@@ -69,6 +69,11 @@ Task<Result<StoredObject>> CodingContext::read_record(std::string key) const {
   co_return record;
 }
 
+void CodingContext::erase_undecodable_record(ShardId id) const {
+  const auto records = node.undecodable_records.find(pg);
+  if (records != node.undecodable_records.end()) records->second.erase(id);
+}
+
 Task<ObjectInfo> CodingContext::find_record(std::string key) const {
   co_await node.prefetch_object(pg, key);
   co_return node.store.find_object(pg, key);

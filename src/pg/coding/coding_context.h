@@ -40,6 +40,9 @@ struct CodingContext {
   Task<Result<StoredObject>> read_record(std::string key) const;
   Task<ObjectInfo> find_record(std::string key) const;
 
+  // Removes `id` from PgContext::undecodable_records.
+  void erase_undecodable_record(ShardId id) const;
+
   // Sends `request` to the current holder of `slot`.
   template <typename Request>
   Task<Result<typename Request::Reply>> call_holder(SlotIndex slot, Request request) const {

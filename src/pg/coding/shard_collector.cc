@@ -27,6 +27,7 @@ void ShardCollector::add_replaced_locators() {
   ActiveMember* const member = context_.find_member();
   if (member == nullptr) return;
   for (ReplacedLocator& locator : member->take_replaced_locators()) {
+    context_.erase_undecodable_record(locator.id);
     add_candidate(locator.id, std::move(locator.key), context_.node.options.chunk_grace_period);
   }
 }

@@ -21,6 +21,8 @@ void ShardTask::run_maintenance(const PoolCoding& settings) {
   const bool is_serving = pg->is_primary() && member != nullptr && member->is_writable();
   const ActivationId activation = is_serving ? member->get_context().activation.id : ActivationId();
   if (activation != context_.activation) change_activation(activation);
+  // The next primary finds them again, because their slots have corrupt rows.
+  if (!pg->is_primary()) context_.node.undecodable_records.erase(context_.pg);
   if (!is_serving) return;
 
   collector_.add_replaced_locators();

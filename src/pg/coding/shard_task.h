@@ -13,6 +13,9 @@ class ShardTask {
  public:
   // Calls `on_repair_change` when it begins to wait for start_repair(), and when a repair ends.
   ShardTask(PgHost& host, PgId pg, Callback<> on_repair_change);
+  ShardTask(const ShardTask&) = delete;
+  ShardTask& operator=(const ShardTask&) = delete;
+  ~ShardTask() { context_.node.undecodable_records.erase(context_.pg); }
 
   // Follows the activation, the map and the table, and starts the jobs that are due.
   void run_maintenance(const PoolCoding& settings);

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "pg/holders/version_scan.h"
+#include "pg/scrub/object_repairer.h"
 #include "runtime/background.h"
 #include "runtime/task_window.h"
 
@@ -32,6 +33,10 @@ Task<IrreparableShards> SlotRepairer::repair_slots() {
   }
   co_await collector_.collect_listed_shards(std::move(extra_shards));
   co_await repair_records();
+  // A lost store may return with the last shards of a record, and would drop them if released.
+  record_lost_holders();
+  std::erase_if(irreparable_shards_,
+                [&](const auto& entry) { return lost_holder_slots_[entry.first]; });
   co_return std::move(irreparable_shards_);
 }
 
@@ -60,6 +65,10 @@ Task<void> SlotRepairer::compare_locators() {
     std::vector<IndexedObject> rows = co_await scan.read_page();
     for (IndexedObject& row : rows) compare_row(std::move(row));
   }
+  std::erase_if(context_.node.undecodable_records[context_.pg], [&](const auto& entry) {
+    const auto listed = listed_shards_.find(entry.first);
+    return listed == listed_shards_.end() || !listed->second.has_locator;
+  });
 }
 
 void SlotRepairer::compare_row(IndexedObject row) {
@@ -90,6 +99,14 @@ Task<void> SlotRepairer::record_gaps() {
   co_await context_.update_table({}, slots);
   for (const SlotIndex slot : list_slot_indexes(slots_)) {
     slots_[slot] = context_.table->slots[slot].holders == listed_table->slots[slot].holders;
+  }
+}
+
+void SlotRepairer::record_lost_holders() {
+  for (size_t slot = 0; slot < context_.get_slot_count(); ++slot) {
+    for (const auto& [node_id, store_id] : context_.table->slots[slot].holders) {
+      if (is_store_lost(*context_.node.map, node_id, store_id)) lost_holder_slots_.set(slot);
+    }
   }
 }
 
@@ -150,7 +167,10 @@ Task<Result<void>> SlotRepairer::restore_shards(StoredObject record, SlotSet slo
     sources->slots[slot].holders.erase(sources->slots[slot].holders.begin());
   }
   const CodedRecord coded{context_.pg, sources, ShardId::from_locator(record.info), *locator};
+  record_lost_holders();
   const Result<ShardDecoder> decoder = co_await context_.holders.fetch_shards(coded, slots);
+  if (decoder) context_.erase_undecodable_record(coded.id);
+  if (has_error_code(decoder, ErrorCode::NotFound)) co_await report_undecodable_record(record);
 
   TaskScope tasks;
   std::vector<Future<Result<void>>> writes;
@@ -164,6 +184,7 @@ Task<Result<void>> SlotRepairer::restore_shards(StoredObject record, SlotSet slo
       data = forward_error(decoder);
     } else {
       // With fewer than k shards in all, a former holder may still have this one.
+      record_lost_holders();
       data = co_await context_.holders.restore_shard(coded, slot);
     }
     writes.push_back(start_task(tasks, write_shard(record, *locator, slot, std::move(data))));
@@ -176,6 +197,20 @@ Task<Result<void>> SlotRepairer::restore_shards(StoredObject record, SlotSet slo
   co_return result;
 }
 
+Task<void> SlotRepairer::report_undecodable_record(const StoredObject& record) {
+  PgContext& node = context_.node;
+  DamagedObject object = co_await identify_object(node, context_.pg, record.key);
+  // The shards of a replaced record may have been collected.
+  const ObjectInfo info = co_await context_.find_record(record.key);
+  if (info.sequence != record.info.sequence) co_return;
+  std::map<ShardId, DamagedObject>& records = node.undecodable_records[context_.pg];
+  if (records.empty()) {
+    spdlog::error("pg {}: version {} of object {:?} has too few intact shards", context_.pg,
+                  info.get_version(), object.name);
+  }
+  records[ShardId::from_locator(info)] = std::move(object);
+}
+
 Task<Result<void>> SlotRepairer::write_shard(const StoredObject& record, const Locator& locator,
                                              SlotIndex slot, Result<Bytes> data) {
   if (has_error_code(data, ErrorCode::NotFound)) {
@@ -184,10 +219,6 @@ Task<Result<void>> SlotRepairer::write_shard(const StoredObject& record, const L
                                           .key_hash = get_key_hash(record.key)};
     RECKON_CO_RETURN_IF_ERROR(co_await context_.call_holder(slot, request));
     RECKON_COUNT_EVENT("pg_shard_irreparable");
-    if (irreparable_shards_.empty()) {
-      spdlog::error("pg {}: version {} of key {:?} has fewer than {} intact shards", context_.pg,
-                    request.id.version, record.key, locator.profile.data_count);
-    }
     irreparable_shards_[slot].insert(request.id);
     co_return {};
   }

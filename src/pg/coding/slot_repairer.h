@@ -39,6 +39,8 @@ class SlotRepairer {
   Task<Result<void>> restore_shards(StoredObject record, SlotSet slots);
   Task<Result<void>> write_shard(const StoredObject& record, const Locator& locator, SlotIndex slot,
                                  Result<Bytes> data);
+  Task<void> report_undecodable_record(const StoredObject& record);
+  void record_lost_holders();
   bool should_stop() const;
 
   CodingContext& context_;
@@ -51,6 +53,8 @@ class SlotRepairer {
   // These have no row for some locator.
   SlotSet lacking_slots_;
   IrreparableShards irreparable_shards_;
+  // These have had a holder that the map showed as lost, so that it was not asked for shards.
+  SlotSet lost_holder_slots_;
   size_t failure_count_ = 0;
 };
 

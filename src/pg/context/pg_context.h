@@ -12,6 +12,7 @@
 #include "pg/context/reference_clock.h"
 #include "pg/context/reserve_budget.h"
 #include "pg/context/slot_table_cache.h"
+#include "protocol/damage_report.h"
 #include "protocol/peer_messages.h"
 #include "rpc/messenger.h"
 #include "store/store.h"
@@ -32,6 +33,8 @@ struct PgContext {
   // The entries that this node has received from primaries.
   uint64_t received_entry_count = 0;
   SlotTableCache slot_tables;
+  // The coded records with fewer than k shards that this node has found as their pg's primary.
+  std::map<PgId, std::map<ShardId, DamagedObject>> undecodable_records;
   RecoveryThrottle recovery_throttle{scheduler, options};
   ReserveBudget reserve_budget{scheduler, store};
   ReaderLeases reader_leases{scheduler, store};

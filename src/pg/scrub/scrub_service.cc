@@ -10,6 +10,16 @@ std::set<T> copy_first_elements(const std::set<T>& elements, size_t max_count) {
   return {elements.begin(), std::next(elements.begin(), std::min(elements.size(), max_count))};
 }
 
+void add_undecodable_objects(const PgContext& context, std::set<DamagedObject>& objects,
+                             size_t max_count) {
+  for (const auto& [pg, records] : context.undecodable_records) {
+    for (const auto& [id, object] : records) {
+      if (objects.size() >= max_count) return;
+      objects.insert(object);
+    }
+  }
+}
+
 }  // namespace
 
 ScrubService::ScrubService(PgContext& context, PgTable& pgs)
@@ -41,7 +51,9 @@ void ScrubService::run_maintenance() {
 }
 
 DamageReport ScrubService::get_damage_report(size_t max_count) const {
-  return {repairer_.list_irreparable_objects(max_count),
+  std::set<DamagedObject> irreparable_objects = repairer_.list_irreparable_objects(max_count);
+  add_undecodable_objects(context_, irreparable_objects, max_count);
+  return {std::move(irreparable_objects),
           copy_first_elements(comparer_.get_differing_pgs(), max_count),
           repairer_.list_disputed_objects(max_count)};
 }
@@ -58,6 +70,10 @@ Task<ScrubStatus> ScrubService::build_status() {
       copy_first_elements(context_.store.get_corrupt_keys(), ScrubStatus::kMaxListedKeyCount);
   for (const auto& [pg, key] : keys) {
     status.corrupt_objects.insert(co_await identify_object(context_, pg, key));
+  }
+  add_undecodable_objects(context_, status.corrupt_objects, ScrubStatus::kMaxListedKeyCount);
+  for (const auto& [pg, records] : context_.undecodable_records) {
+    status.corrupt_key_count += records.size();
   }
   co_return status;
 }

@@ -34,6 +34,8 @@ class ShardService {
   bool drop_released_set(PgId set, const SlotTable& table);
   // Drops the sets of deleted pools, and reports newly corrupt shards.
   void run_maintenance();
+  // As of the last maintenance. Placeholders count too.
+  bool has_corrupt_shards() const { return !corrupt_counts_.empty(); }
   // Sends a ShardDamageNotice, unless `pg` has had one since the last maintenance.
   void report_damage(PgId pg);
 

@@ -20,6 +20,20 @@ class SlotRepair : public CodingScenario {
     }
   }
 
+  std::string get_warnings() {
+    cluster.run_for(2s);
+    const ClusterStatus status = cluster.wait_for(cluster.call_admin(GetStatusRequest{})).value();
+    return fmt::format("{}", fmt::join(status.warnings, "; "));
+  }
+
+  std::set<DamagedObject> list_irreparable_objects(const SimulatedNode& node) {
+    const auto reply = cluster.get_admin_process().get_messenger().call(
+        node.get_destination(), GetScrubStatusRequest{}, {10s});
+    const ScrubStatus status = cluster.wait_for(reply).value();
+    EXPECT_EQ(status.corrupt_objects, status.damage.irreparable_objects);
+    return status.corrupt_objects;
+  }
+
   std::set<SlotIndex> survey_intact_slots() {
     const auto reply =
         get_pg_host(b).get_context().call_peer(a.get_id(), SurveySlotsRequest{{pg}}, {10s});
@@ -182,6 +196,25 @@ TEST_F(SlotRepair, IrreparableRecordDoesNotBlockARelease) {
   EXPECT_EQ(read_value(a, "kept"), kValue);
   EXPECT_EQ(read_value(a, "lost"), "corrupt");
   ASSERT_EQ(run_mutation(a, make_delete("lost")), "applied");
+}
+
+TEST_F(SlotRepair, EachPrimaryNamesARecordWithTooFewShardsUntilItIsDeleted) {
+  put_coded_value("kept");
+  destroy_other_shards(put_coded_value("lost"), outer_slot);
+  wait_until([&] { return count_events("pg_shard_irreparable") > 0; });
+  EXPECT_NE(get_warnings().find("corrupt of \"default/lost\";"), std::string::npos);
+  ASSERT_EQ(list_irreparable_objects(a).size(), 1);
+  EXPECT_EQ(list_irreparable_objects(a).begin()->name, "lost");
+
+  change_nodes(NodeAction::Drain, {a});
+  wait_for_activation({b, c, d});
+  cluster.run_for(kCheckInterval);
+  EXPECT_TRUE(list_irreparable_objects(a).empty());
+  EXPECT_EQ(list_irreparable_objects(b).size(), 1);
+
+  ASSERT_EQ(run_mutation(b, make_delete("lost")), "applied");
+  wait_for_shard_convergence();
+  EXPECT_EQ(get_warnings().find("corrupt"), std::string::npos);
 }
 
 TEST_F(SlotRepair, FormerHolderThatMayHaveTheLastCopyOfAShardIsNotReleased) {
