@@ -75,6 +75,8 @@ TEST_F(PgReset, PgServesAboveItsOldVersionsAndFailsOverAgain) {
 
 TEST_F(PgReset, StoreThatWasReleasedEarlierBringsNoObjectBack) {
   const NodeId former_id = *members.begin();
+  // The next entry makes the watermark of the first one durable.
+  ASSERT_TRUE(put_value("", "other"));
   cluster.get_node(former_id).crash();
   change_nodes(NodeAction::Drain, {former_id});
   cluster.run_for(10s);
