@@ -1,0 +1,68 @@
+# Pacing repair and encoding
+
+## Problem
+
+After any client request, recovery kept 8 pages of 128 KiB in flight and slept for half of the time. On fast links that was a third of the idle rate, although no client noticed the copying. On slow links
+it still filled the queues, and the write p99 reached 1.8 s. A rack that stayed down was never repaired at all.
+
+## The pacer
+
+A node has one window for all background work, in bytes. It compares the latencies of its reads, writes, heartbeats and own steps with their 90th percentile without such work. That baseline also
+follows while the window is at its minimum, so a higher client load cannot stop a repair. A step that is larger than the window is followed by a pause, of at most 500 ms, or 250 ms for encoding.
+
+**The first version failed on 45 machines.** It counted steps, halved after an interval with a tenth of late samples, and otherwise grew by a quarter. While a pool was encoded, the write p99 rose from 213 to 1,835 ms:
+
+| Cause | Change |
+|---|---|
+| A batch of 1 MiB counted like a page of 64 KiB | The window counts bytes |
+| It reached its maximum in 2 s, with three puts a second as feedback | Work that restores no redundancy doubles in 5 s, and allows less delay |
+| The queues were at the shard holders | The duration of a step is a sample too |
+| With two samples in an interval, one outlier halves the window, so slow growth would never win | The window changes in proportion to the share of late samples |
+
+`reckon_flap_simulator --fault encode --separate --nodes 24 --racks 12 --pgs 512 --rate 430 --clients 20 --objects 4000 --object-kib 256 --link-mbit 300 --warmup 6 --duration 30`,
+one seed each. The write p99 is about 50 ms before.
+
+| Variant | Write p99, ms | Worst sampled second | Encoded after, s |
+|---|---|---|---|
+| Fast growth, and no delay counts as late | 458 | 1,148 | 4 |
+| Steady at a late share of 0.25 | 76 | 98 | 18 |
+| The same without step samples | 78 | 90 | 18 |
+| 0.15 | 74 | 117 | 20 |
+| 0.1 | 73 | 87 | 26 |
+| **0.15, with pauses of at most 250 ms instead of 2 s (c3d152a1)** | 75 | 105 | 18 |
+
+Step samples gain nothing here, where every node has clients that see the queues. They stay for nodes that have few. The short pause lets a node encode
+its inflow even at the smallest window.
+
+## Repair of a rack
+
+`reckon_flap_simulator --fault destroy --separate --nodes 30 --racks 10 --pgs 1024 --rate 750 --clients 20 --objects 60000 --object-kib 8 --link-mbit 20 --warmup 2 --duration 15`.
+The mean share of a node takes 2.27 s on its link, or 2.5 s beside the clients' bytes, which is the least time. The largest share takes 3.8 s.
+
+| Variant | Half, s | 90%, s | Last, s | Worst second's write p99, ms |
+|---|---|---|---|---|
+| **c3d152a1,** three seeds | 5.35, 4.75, 5.20 | 6.90, 7.00, 6.80 | 7.80, 7.95, 7.75 | 457, 426, 430 |
+| The first version | 4.95 | 8.05 | 8.95 | 464 |
+| The first version, with no sample late | 4.70 | 5.90 | 6.95 | 2,490 |
+| The first version, without clients | 4.80 | 5.75 | 6.25 | |
+| Twice the late share, and steps of up to 250 ms | 4.50 | 6.65 | 8.00 | 583 |
+| Each pg prefers its faster source | 4.95 | 7.05 | 7.75 | 409 |
+
+**That is 3.1 times the least time, and the aim was 2.** Pacing is the smaller part, since the repair takes 2.5 times the least without any client:
+
+- The last node receives 1.7 times the mean, because each gets about 11 pgs by a hash.
+- A node begins at its next maintenance pass, up to 1 s after the epoch.
+- Pages of 64 KiB take two round trips, through queues at both ends, so the links are about half used until the first nodes finish.
+
+Preferring the faster source gained nothing, and was removed. **The targets were not balanced.** A weight correction that takes 5 of a node's 20 new pgs away also moves a quarter of its 150 old ones. It needs
+exceptions for single pgs in the map, or more pgs; the excess falls with the square root of their number.
+
+## Marking a rack out
+
+A rack that is down is marked out after three times `out_timeout`, in one epoch, if the nodes that remain would stay under 80% full. A new leader has no report from the absent nodes, so it scales the
+others' usage by weight. The rack has its own timer, which is not replicated. Slowing the nodes' replicated timers instead would have marked out the rest of a rack as soon as its first node booted.
+
+## Estimating the rest
+
+A receiver knows which sequence numbers it lacks, but not their size. Extrapolating from its pages alone is far too high when old objects have been deleted, so each page also carries the size of the holder's
+replica, and the difference bounds the estimate.
