@@ -2,6 +2,7 @@
 
 #include "common/assertion.h"
 #include "common/result.h"
+#include "disk/page_cache_admission.h"
 #include "store/index/lookup_barrier.h"
 #include "store/read/shard_reader.h"
 
@@ -68,7 +69,10 @@ class LocalShardStore final : public ShardStore {
   }
 
   Task<Result<Shard>> read_shard(PgId set, ShardId id) override {
-    return read_stored_shard(state_, log_, set, id);
+    // Only a shard that is read repeatedly is worth the allocation and the copy of its pages.
+    const bool is_repeated = admission_.record_read(id.get_digest().hash_sum + set.index);
+    return read_stored_shard(state_, log_, set, id,
+                             is_repeated ? ReadSource::PageCache : ReadSource::Disk);
   }
 
   Task<ShardScan> scan_shards(PgId set, Sequence first_version, size_t max_count) override {
@@ -140,6 +144,7 @@ class LocalShardStore final : public ShardStore {
   WriteThrottle& throttle_;
   Callback<LogRecord&&> write_change_;
   LookupBarrier lookups_;
+  PageCacheAdmission admission_;
 };
 
 }  // namespace

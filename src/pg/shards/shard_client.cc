@@ -53,16 +53,23 @@ class ShardClient::Fetch {
   std::vector<ShardSource> list_sources() {
     std::vector<ShardSource> sources;
     const SlotTable& table = *record_.table;
+    // With more overdue holders than parity, the cause is general load, and asking all adds to it.
+    const bool avoids_overdue_holders = std::ranges::count_if(table.slots, [&](const Slot& slot) {
+                                          return client_.was_overdue(slot.holders.front().node_id);
+                                        }) <= table.profile.parity_count;
     const auto slot_count = static_cast<SlotIndex>(table.slots.size());
     for (SlotIndex slot = 0; slot < slot_count; ++slot) {
       const std::vector<SlotHolder>& holders = table.slots[slot].holders;
       for (size_t index = holders.size(); index-- > 0;) {
         const auto [node_id, store_id] = holders[index];
         if (is_store_lost(*context_.map, node_id, store_id)) continue;
-        const HolderHealth health = client_.get_holder_health(node_id);
+        const auto liveness = context_.map->get_liveness(node_id);
         // An incomplete slot is being repaired, and often lacks the shard.
         const bool is_doubtful = !table.slots[slot].is_complete && !is_background_;
-        sources.push_back({slot, is_doubtful ? std::max(health, HolderHealth::Slow) : health});
+        const bool is_slow = liveness.is_slow || is_doubtful ||
+                             (avoids_overdue_holders && client_.was_overdue(node_id));
+        const HolderHealth health = is_slow ? HolderHealth::Slow : HolderHealth::Fast;
+        sources.push_back({slot, liveness.is_up ? health : HolderHealth::Down});
         requests_.push_back({node_id, make_shard_target(record_.pg, table, slot, index),
                              table.slots[slot].is_verified()});
       }
@@ -177,13 +184,10 @@ Task<Result<Bytes>> ShardClient::restore_shard(CodedRecord record, SlotIndex slo
   co_return decoder->read_shard(slot);
 }
 
-HolderHealth ShardClient::get_holder_health(NodeId node_id) const {
-  const auto liveness = context_.map->get_liveness(node_id);
-  if (!liveness.is_up) return HolderHealth::Down;
+bool ShardClient::was_overdue(NodeId node_id) const {
   const auto overdue = overdue_times_.find(node_id);
-  const bool was_overdue = overdue != overdue_times_.end() &&
-                           context_.scheduler.get_time() < overdue->second + kSlowHolderPeriod;
-  return liveness.is_slow || was_overdue ? HolderHealth::Slow : HolderHealth::Fast;
+  return overdue != overdue_times_.end() &&
+         context_.scheduler.get_time() < overdue->second + kSlowHolderPeriod;
 }
 
 }  // namespace reckon

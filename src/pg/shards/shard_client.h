@@ -69,7 +69,7 @@ class ShardClient {
     return make_transfer_options(context_.options.transfer_timeout, Channel::Bulk);
   }
 
-  HolderHealth get_holder_health(NodeId node_id) const;
+  bool was_overdue(NodeId node_id) const;
 
   PgContext& context_;
   ShardService& local_service_;

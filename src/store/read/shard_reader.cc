@@ -7,8 +7,9 @@ namespace {
 
 // Returns nothing unless an intact record of that shard is at `position`.
 Task<std::optional<Shard>> read_shard_record(StoreState& state, SegmentLog& log, PgId set,
-                                             ShardId id, LogPosition position, size_t size) {
-  const Result<Bytes> contents = co_await log.read_range(position, size, ReadSource::Disk);
+                                             ShardId id, LogPosition position, size_t size,
+                                             ReadSource source) {
+  const Result<Bytes> contents = co_await log.read_range(position, size, source);
   auto located = contents ? state.codec.decode_record(*contents, position) : std::nullopt;
   auto* const record = located ? std::get_if<log_record::InsertShard>(&located->record) : nullptr;
   if (record == nullptr || record->pg != set || record->get_id() != id) co_return std::nullopt;
@@ -26,9 +27,11 @@ Future<> prefetch_shard_row(ShardIndex& shards, PgId set, Sequence version) {
 
 }  // namespace
 
-Task<Result<Shard>> read_stored_shard(StoreState& state, SegmentLog& log, PgId set, ShardId id) {
+Task<Result<Shard>> read_stored_shard(StoreState& state, SegmentLog& log, PgId set, ShardId id,
+                                      ReadSource source) {
   if (const std::optional<RecordExtent> extent = state.shards.find_extent(set, id.version)) {
-    auto shard = co_await read_shard_record(state, log, set, id, extent->position, extent->size);
+    auto shard =
+        co_await read_shard_record(state, log, set, id, extent->position, extent->size, source);
     if (shard) co_return std::move(*shard);
   }
   co_await prefetch_shard_row(state.shards, set, id.version);
@@ -40,8 +43,8 @@ Task<Result<Shard>> read_stored_shard(StoreState& state, SegmentLog& log, PgId s
   }
   if (row->has_record()) {
     const LogPosition position = row->location.position;
-    auto shard =
-        co_await read_shard_record(state, log, set, id, position, row->location.get_size());
+    auto shard = co_await read_shard_record(state, log, set, id, position, row->location.get_size(),
+                                            ReadSource::Disk);
     if (shard) co_return std::move(*shard);
     state.shards.mark_corrupt(set, id.version, position);
   }

@@ -5,7 +5,8 @@
 
 namespace reckon {
 
-// See ShardStore::read_shard(). Bypasses the page cache, and marks a corrupt shard.
-Task<Result<Shard>> read_stored_shard(StoreState& state, SegmentLog& log, PgId set, ShardId id);
+// See ShardStore::read_shard(). Marks a corrupt shard.
+Task<Result<Shard>> read_stored_shard(StoreState& state, SegmentLog& log, PgId set, ShardId id,
+                                      ReadSource source = ReadSource::Disk);
 
 }  // namespace reckon

@@ -43,6 +43,25 @@ TEST_F(CodedRead, SilentHolderDelaysOneReadByTheHedgeDelayAndTheNextNotAtAll) {
   EXPECT_EQ(replies.frame_count, 1);
 }
 
+TEST_F(CodedRead, DelayOfEveryHolderAddsNoRequestToTheNextRead) {
+  put_coded_value("key");
+  const auto count_shard_reads = [&] {
+    uint64_t count = 0;
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      count += get_pg_host(get_holder(slot)).get_shard_service().get_statistics().read_count;
+    }
+    return count;
+  };
+  FrameHold& replies = holds.hold_replies<ReadShardRequest>();
+  ASSERT_EQ(read_value(a, "key"), "unavailable");
+  replies.stop_holding();
+  cluster.run_for(100ms);
+  ASSERT_EQ(count_shard_reads(), kSlotCount);
+  EXPECT_EQ(read_value(a, "key"), kValue);
+  cluster.run_for(100ms);
+  EXPECT_EQ(count_shard_reads(), kSlotCount + 2);
+}
+
 TEST_F(CodedRead, ReplyReportsOnlyTheWaitBeyondTheHedgeDelay) {
   put_coded_value("key");
   const ReadRequest request{{a.get_map()->get_stamp()}, pg.pool, make_object_key("key")};
