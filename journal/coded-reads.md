@@ -116,6 +116,50 @@ Packed stripes send as many bytes for 2.2 ms, so five more disk reads and calls 
 is not profiled. A cluster whose nodes are limited by CPU may thus serve about a third as many coded gets as replicated ones. Expect to need a cache of decoded
 records on the preferred member, or a higher minimum coded size.
 
+## In the product
+
+`python3 -m benchmarks.data_path.erasure_coding`, commit 0edbab0f, on an idle guest with 32 vCPUs and one virtual disk that 15 nodes share.
+[performance.md](../docs/performance.md#erasure-coding) has its space and its healthy 8+3 runs. **An uncached coded get takes 3.0 times the node CPU of a
+replicated one,** where the prototype took 3.5. No run had an error or a wrong reply.
+
+The host withheld CPU time from most other runs, so each run stands alone, with the stolen time for each operation.
+
+| Load | Replicated: p99 in ms; CPU in ms; stolen ms | Coded: the same |
+|---|---|---|
+| 7+5, 800 uncached gets/s | 8.5; 1.0; 0 | 15; 2.9; 0 |
+| | 23; 1.5; 2.3 | 508; 8.6; 23 |
+| | 22; 1.5; 2.0 | 414; 8.3; 20 |
+| The same with a zone killed | 21; 1.4; 1.8 | 348; 7.9; 21 |
+| | 19; 1.4; 1.9 | 15; 3.0; 0 |
+| | 9.9; 1.2; 0 | 236; 4.7; 7.2 |
+| 8+3, `video-real` at 3,000 ops/s with all caches | 319; 1.5; 3.0 | 2,621; 1.9; 0 |
+| | 9.7; 1.3; 0 | 205; 3.4; 3.0 |
+| | 51; 1.3; 0 | 137; 1.8; 0 |
+
+- In the one quiet run, a missing zone cost nothing: 15 ms and 3.0 ms, as with all zones.
+- With a skewed load and its writes, the cache of decoded records brings the CPU ratio to about 1.4. The p99 of that load is poor. Its first run
+  followed the conversion at once, and compaction shares the disk, but we did not confirm that cause.
+- Saturated by 128 uncached gets, the cluster served 1,748 (1,204-2,117) coded gets a second and 2,809 (2,566-3,267) replicated ones.
+
+### Where the time goes
+
+A profile of 12 nodes on a busy machine is flat. Sends take 17%, waits and wake-ups 15%, the submission of direct reads 12%, and TLS 5%. Joining the
+shards takes 3%, and all checksums 3%. We had expected to gain by moving the codec off the event loop, but the cost is that of eight calls with
+one disk read each. Only the join of 512 KiB or more runs on another thread, and a shard is hashed where it arrives, in a few microseconds.
+
+### Two changes after those runs
+
+Both are counts from 12 nodes on a busy machine, with 128 gets in flight for 5 s over 550 MiB, and no cache of decoded records. Neither is timed on an idle one.
+
+| Change | Before | After |
+|---|---|---|
+| A member avoids an overdue holder for a second, but now only while at most m of the pg's holders are overdue. Shards read for each record, with the page cache evicted continually: | 10.3, 10.4 | 8.4, 8.1 |
+| A holder reads a shard through the page cache from its second read on. MiB read from the disk: | 7,700-9,000 | 1,500 |
+
+The first was a wrong guess. We took the adaptive hedge delay for enough protection against overload. But under general load most holders are
+overdue at some time, the planner then found too few fast ones, and every get asked all eleven. That probably added to the p99 under stolen CPU time above.
+Before the second, the holders' free memory cached no coded data at all.
+
 ## The format
 
 | Choice | Alternative | Reason |
