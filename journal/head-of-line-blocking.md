@@ -85,6 +85,10 @@ Beside six fio writers of 1 MiB, a durable 4 KiB write took 1.7 ms at the median
 minimum window puts three times as many bytes on the shared disk, so a p99 of 25 ms needs small entries
 to overtake large ones in the log and between the nodes. That was not built.
 
+Letting them overtake in the log alone would not lower the p99. With 12 large puts in flight on 256 pgs, about 5% of the small puts follow
+one in their own pg, and commit after it. The large data would have to reach every member's disk before its entry gets a sequence number.
+Even then, a put waits for the slowest of three writes whose p99 is 15 ms.
+
 ## The window on a disk with slow syncs
 
 The target latency is at least twice the lowest latency. Group commit alone nearly doubles the latency, so on a disk

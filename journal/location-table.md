@@ -50,4 +50,9 @@ rows in memory, and listings and large objects still read the index.
   passed it with size 0 to the function that caches a live record's row. For a tiny record, that rounded to the same entry. Now only
   verified headers give rows, an empty location has no entry, and such a row never replaces one in memory.
 - Getting a large object still needs its row, so above 2 million objects it reads the header first.
+- The 36 bytes per object after a restart compared a node that had just loaded its table with a smaller one in another state. A heap profile at
+  8 million objects, of 527 MiB, has 143 for the table and 44 for RocksDB's filters and block indexes: 24.5 bytes per object. The block cache is
+  full of the table's rows (193), and the rest is mostly the replayed changes and request rows. With 8 and 11.9 million objects, the heap was 585 and 634 MiB
+  after the load, and 548 and 585 once jemalloc had released its freed pages. Each is one run, and nothing was changed.
+- Inserting an entry was a cache miss, and 2% of a saturated put. A prefetch before the row's lookup leaves about 1.3%.
 - The largest measured node has 26 million objects, because one node loads only 48,000 a second.

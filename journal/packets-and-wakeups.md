@@ -22,7 +22,7 @@ are only indications. The sequences of packets are from `tcpdump`.
 
 Only one packet of a cold get is a bare ACK. No ticket is sent in a resumed handshake, and keepalives
 start after 300 s. The ACK of a reply has no later data to travel with, so 3 and 9 are TCP's minima
-on idle connections; the last column needs datagrams, for a put between the nodes too.
+on idle connections; the last column needs datagrams, for a put [between the nodes](peer-datagrams.md) too.
 
 A commit notice can cost three packets: itself, its delayed ACK, and an immediate ACK of the next
 append, which the trace shows after each expiry of the delayed ACK timer.

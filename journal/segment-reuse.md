@@ -43,3 +43,13 @@ since [summaries](log-corruption.md) were added, and a number never returns.
 - **`node extract` needed the zeros.** Bytes after the last record were its only sign of destroyed batches. An end marker with each batch
   would add a third sector. Old records after the end are no proof, since the damage may end inside one. So only the summary of an idle log
   has a marker, and the command reports a possible loss for a reused file that has none. That is a false report after the crash of a busy node.
+
+## Result
+
+[performance.md](../docs/performance.md#small-operations) has the figures. The bytes fell as expected, and the CPU time did not: a lone put costs about 20 wake-ups, of
+which 12 are the io_uring workers' waits for the data, the inode and the flush. Direct writes took 1,599, 1,449 and 1,639 us of the machine's CPU time for a put, against
+1,799, 1,428 and 1,680 through the page cache, on an idle guest. The padding of lone puts, and the compaction that it causes, remain.
+
+In three alternating runs, ed33e2f6 made 56,000 to 60,000 saturated puts a second, against 72,000 to 82,000 for release 0.4. A second comparison, of 10580c05 on another guest
+and without gets before the puts, found no difference, and its profiles differ by about 5%. The first commit sent [commit notices early](peer-datagrams.md#failed-immediate-commit-notices).
+Whether that was the cause is unknown.
