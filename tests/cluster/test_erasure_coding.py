@@ -5,6 +5,7 @@ import os
 import random
 import re
 import shutil
+import time
 from contextlib import suppress
 
 import pytest
@@ -303,6 +304,14 @@ def test_deleted_pool_leaves_no_shard(cluster, client):
 
 def test_objects_are_extracted_from_shards(cluster, client, tmp_path):
     objects = put_coded_objects(cluster, client)
+
+    def are_logs_idle():
+        """Only an idle log marks its end in a reused file."""
+        write_count = sum_metric(cluster, "reckon_store_log_writes_total")
+        time.sleep(2)
+        return sum_metric(cluster, "reckon_store_log_writes_total") == write_count
+
+    wait_until(are_logs_idle, "idle logs")
     cluster.kill_daemons(cluster.nodes)
     copies = [shutil.copytree(cluster.get_data_directory(node), tmp_path / str(node))
               for node in cluster.nodes]
