@@ -9,7 +9,6 @@ namespace {
 // About how many rows one scan reads, and the most records that it queues.
 constexpr uint64_t kRowsPerEncodingScan = 512;
 constexpr size_t kMaxEncodingBatchCount = 32;
-constexpr uint64_t kMaxEncodingBatchBytes = kMiB;
 // Records wait for this share of `encode_after` longer, up to the limit, so that they form batches.
 constexpr int kScanDelayDivisor = 16;
 constexpr Duration kMaxScanDelay = 1min;
@@ -131,12 +130,12 @@ Task<void> EncodingQueue::scan_next_range() {
   next_scan_time_ = context_.node.scheduler.get_time() + remaining_age.value_or(0s) + min_delay;
 }
 
-std::vector<IndexedObject> EncodingQueue::get_batch() const {
+std::vector<IndexedObject> EncodingQueue::get_batch(uint64_t max_bytes) const {
   std::vector<IndexedObject> batch;
   uint64_t size_bytes = 0;
   for (const IndexedObject& row : records_) {
     size_bytes += row.info.size_bytes;
-    const bool fits = size_bytes <= kMaxEncodingBatchBytes && batch.size() < kMaxEncodingBatchCount;
+    const bool fits = size_bytes <= max_bytes && batch.size() < kMaxEncodingBatchCount;
     if (!fits && !batch.empty()) break;
     batch.push_back(row);
   }

@@ -27,8 +27,8 @@ class EncodingQueue {
   // Scans a bounded number of rows. Requires is_scan_due().
   Task<void> scan_next_range();
 
-  // Returns the first record, and those after it that fit in one step. They stay queued.
-  std::vector<IndexedObject> get_batch() const;
+  // Returns the first record, and those after it that fit in `max_bytes`. They stay queued.
+  std::vector<IndexedObject> get_batch(uint64_t max_bytes) const;
   // Removes the first `count` records.
   void finish_batch(size_t count, bool has_failed);
 

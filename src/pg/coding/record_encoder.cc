@@ -42,7 +42,8 @@ Task<void> RecordEncoder::run_step() {
   if (!queue_.has_records()) co_return co_await queue_.scan_next_range();
   Scheduler& scheduler = context_.node.scheduler;
   RecoveryThrottle& throttle = context_.node.recovery_throttle;
-  const std::vector<IndexedObject> batch = queue_.get_batch();
+  const std::vector<IndexedObject> batch =
+      queue_.get_batch(std::min<uint64_t>(throttle.get_max_page_bytes(), kMaxInlineSize));
   const MonotonicTime start_time = scheduler.get_time();
   const size_t concurrent_count = throttle.get_granted_count();
   const bool is_encoded = co_await encode_batch(batch);

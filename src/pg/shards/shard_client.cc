@@ -81,8 +81,9 @@ class ShardClient::Fetch {
     const std::vector<size_t> indexes = planner_.plan_requests();
     if (!indexes.empty() && !hedge_timer_.is_running()) {
       // A repair reads no extra shard unless a holder is unresponsive.
-      hedge_timer_.start(is_background_ ? context_.options.peer_timeout : client_.get_hedge_delay(),
-                         [this] { mark_requests_overdue(); });
+      hedge_timer_.start(
+          is_background_ ? context_.options.transfer_timeout / 2 : client_.get_hedge_delay(),
+          [this] { mark_requests_overdue(); });
     }
     for (const size_t index : indexes) tasks_.spawn(read_shard(index));
   }
