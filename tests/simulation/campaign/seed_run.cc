@@ -87,8 +87,10 @@ uint64_t run_seed(uint64_t seed, const SeedOptions& seed_options) {
   // Only a long run lets requests expire.
   const Duration duration = random.draw_bool(0.05) ? 80s : random.draw_duration(5s, 20s);
   const double durability_check_fraction = random.draw_element({0.01, 0.01, 0.1});
-  const ClusterOptions options =
+  ClusterOptions options =
       draw_cluster_options(random, seed_options.is_coded || seed % kCodedSeedInterval == 0);
+  // Without an id, a node keeps no file of commit times.
+  if (seed % 2 == 1) options.node.monotonic_clock_id = "simulated";
   CheckedCluster cluster(random.draw_bits(), options, durability_check_fraction);
   spdlog::info("monitors={} nodes={} zones={} racks={} replicas={} pgs={} code={}",
                options.monitor_count, options.node_count, options.zone_count, options.rack_count,

@@ -45,7 +45,11 @@ void SimulatedNode::start() {
       process.create_object<ObservedShardStore>(store_->get_shards(), *this, shard_observer_);
   faulty_store_ = &process.create_object<FaultyIndexStore>(*store_, shards);
   if (shard_observer_) shard_observer_->record_start(*this);
-  node_ = &process.create_object<StorageNode>(options_, process, process.get_transport(),
+  NodeOptions options = options_;
+  if (!options.monotonic_clock_id.empty()) {
+    options.monotonic_clock_id += fmt::format(", reboot {}", get_machine().get_reboot_count());
+  }
+  node_ = &process.create_object<StorageNode>(options, process, process.get_transport(),
                                               process.get_file_system(), *faulty_store_);
   if (const Result<void> result = node_->start(); !result) process.stop_with_error(result.error());
 }

@@ -23,6 +23,7 @@ class SimulatedMachine {
   // Returns an address for the process to listen on. Any other unused address works too.
   Address get_address() const { return name_ + ":7000"; }
   SimulatedClock& get_clock() { return clock_; }
+  uint32_t get_reboot_count() const { return reboot_count_; }
   SimulatedDisk& get_disk() { return disk_; }
   // Applies to the processes that start later. With a null `cpu`, their work takes no time.
   void set_cpu(std::shared_ptr<SimulatedCpu> cpu) { cpu_ = std::move(cpu); }
@@ -34,7 +35,10 @@ class SimulatedMachine {
   // Restores power and starts a process whose outbound connections present `key`.
   SimulatedProcess& start_process(AccessKey key = make_test_key(Role::Node)) {
     RECKON_ASSERT(!is_running(), "machine {} already runs a process", name_);
-    if (!std::exchange(has_power_, true)) clock_.reset_for_boot();
+    if (!std::exchange(has_power_, true)) {
+      clock_.reset_for_boot();
+      ++reboot_count_;
+    }
     return processes_.emplace_back(events_, network_, *this, std::move(key));
   }
 
@@ -69,6 +73,7 @@ class SimulatedMachine {
   std::shared_ptr<SimulatedCpu> cpu_;
   std::shared_ptr<SimulatedLink> link_;
   bool has_power_ = true;
+  uint32_t reboot_count_ = 0;
   std::list<SimulatedProcess> processes_;
 };
 
