@@ -60,7 +60,7 @@ These writes are still refused, which changes nothing and acknowledges nothing:
 
 ## Test
 
-`OverlappingWrites.*RestartOfAllMembers`, `OverlappingWrites.ClosedUpload*` and `PurgedDeletion.*`. The expected failure is
-`OverlappingWrites.PutOfAKeyThatWasWrittenDirectlyBeforeTheCrashOfAllMembersSurvives`. The random simulation runs without the file.
+`OverlappingWrites.*RestartOfAllMembers`, `OverlappingWrites.ClosedUpload*`, `PurgedDeletion.*` and `test_s3_restarts.py`. The expected failure is
+`OverlappingWrites.PutOfAKeyThatWasWrittenDirectlyBeforeTheCrashOfAllMembersSurvives`. Every odd seed of the random simulation has the file.
 
-**Independent review.** By reading, the stored write times are safe, also when the expiry clock goes back. The saved watermarks have had no review.
+**Independent review.** By reading, the stored write times are safe, also when the expiry clock goes back. So are the saved watermarks, unless two machines share a boot id.

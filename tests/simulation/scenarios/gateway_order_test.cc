@@ -259,8 +259,11 @@ TEST_F(OverlappingWrites, ClosedUploadDoesNotReplaceALaterWriteThatTheNodesSaved
       cluster.run_for(2s);
       crash_nodes({a, b, c});
       cluster.run_for(outage);
-      for (SimulatedNode& node : Nodes{a, b, c})
-        node.get_options().monotonic_clock_id += reboots ? "+" : "";
+      for (SimulatedNode& node : reboots ? Nodes{a, b, c} : Nodes{}) {
+        node.get_options().monotonic_clock_id += "+";
+        // The next boot's clock may be far ahead of the saved time.
+        node.get_machine().get_clock().advance_time(1h);
+      }
       start_nodes({a, b, c});
       wait_for_activation({a, b, c});
       const Duration delay = cluster.get_time() - arrival_time;
