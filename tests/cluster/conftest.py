@@ -52,7 +52,7 @@ def cluster(start_cluster):
 def start_routed_cluster(start_cluster):
     if not can_create_namespaces():
         pytest.skip("partitions need permission to create user and network namespaces")
-    return lambda **options: start_cluster(cluster_type=RoutedCluster, **options)
+    return functools.partial(start_cluster, cluster_type=RoutedCluster)
 
 
 @pytest.fixture

@@ -31,17 +31,20 @@ class FaultInjector:
         monitors = self.cluster.monitors
         self.disk_fault_targets = (self.random.sample(self.cluster.nodes, REPLICA_COUNT - 1)
                                    + self.random.sample(monitors, len(monitors) // 2))
-        faults = [
-            self.kill_daemons, self.restart_daemons, self.pause_daemons, self.partition_one_way,
-            self.partition_both_ways, self.block_random_links, self.wipe_directory,
-            self.save_directory, self.restore_directory,
-        ]
+        faults = self.list_faults()
         repairs = [self.start_all, self.resume_all, self.cluster.network.unblock_all_links]
         for action in self.random.choices(faults + repairs, k=fault_count) + repairs:
             targets = action()
             print(f"{datetime.now(timezone.utc):%T.%f} {action.__name__} {targets or ''}")
             time.sleep(self.random.choice(FAULT_INTERVALS_S))
         self.cluster.wait_until_healthy()
+
+    def list_faults(self):
+        return [
+            self.kill_daemons, self.restart_daemons, self.pause_daemons, self.partition_one_way,
+            self.partition_both_ways, self.block_random_links, self.wipe_directory,
+            self.save_directory, self.restore_directory,
+        ]
 
     def choose_daemons(self):
         daemons = self.cluster.daemons
