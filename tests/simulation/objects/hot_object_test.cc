@@ -163,23 +163,6 @@ TEST_F(HotObjectTest, OneClientDoesNotMakeAnObjectHot) {
   EXPECT_EQ(count_events("node_reader_referred_to_cache_nodes"), 0U);
 }
 
-// A datagram or a pipelined request makes the member answer from its index.
-TEST_F(HotObjectTest, MetadataArrivesAlthoughTheMemberDoesNotReadTheRecord) {
-  const std::string data = put_data(900);
-  expect_viewers_read(data);
-  ClientCoreOptions options = cluster.get_options().client;
-  options.uses_datagrams = false;
-  options.max_pipelined_read_size = 16;
-  const SimulatedClient client(cluster.add_machine("client"), options);
-  ASSERT_EQ(get_data(client), data);
-  std::vector<Future<Result<Object>>> objects(10);
-  for (const auto& object : objects)
-    client.get_core().get("default", kKey, {}, object.get_callback());
-  for (const auto& object : objects) {
-    EXPECT_EQ(cluster.wait_for(object).value().stat.metadata, metadata);
-  }
-}
-
 TEST_F(HotObjectTest, ObjectCoolsDown) {
   const std::string data = put_data(900);
   expect_viewers_read(data);

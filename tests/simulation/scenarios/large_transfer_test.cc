@@ -57,6 +57,15 @@ TEST_P(HotObject, ClientsThatReadItOnceUseEveryMember) {
 
 INSTANTIATE_TEST_SUITE_P(, HotObject, testing::Values(kMiB, 2 * kMiB));
 
+// The history checks the metadata, which a member's reply to a datagram lacks.
+TEST_F(LargeTransfer, ClientsThatReadAHotObjectOnceUseEveryNode) {
+  constexpr int kReaderCount = 120;
+  ASSERT_TRUE(cluster.wait_for(start_put(kMiB)));
+  for (int index = 0; index < kReaderCount; ++index) ASSERT_TRUE(get_object(cluster.add_client()));
+  ASSERT_EQ(reply_counts.size(), cluster.get_nodes().size());
+  for (const auto& [machine, count] : reply_counts) EXPECT_LE(count, kReaderCount / 2);
+}
+
 TEST_F(LargeTransfer, ReadClosesTheConnectionOfTheAttemptThatHasLost) {
   ASSERT_TRUE(cluster.wait_for(start_put(kMiB)));
   const SimulatedMachine* slow_machine = nullptr;
