@@ -29,9 +29,10 @@ class ShardNodeFixture : public NodeFixture {
 
   static std::vector<Shard> encode_record(const StoredObject& record) {
     const EncodedContent encoded = encode_content(kProfile, record.data).value();
-    std::vector<Shard> shards;
-    for (SlotIndex slot = 0; slot < encoded.shards.size(); ++slot) {
-      shards.push_back({make_shard_header(record, encoded.locator, slot), encoded.shards[slot]});
+    std::vector<Shard> shards(encoded.shards.size());
+    for (size_t slot = 0; slot < shards.size(); ++slot) {
+      shards[slot] = {make_shard_header(record, encoded.locator, static_cast<SlotIndex>(slot)),
+                      encoded.shards[slot]};
     }
     return shards;
   }

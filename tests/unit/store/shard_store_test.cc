@@ -142,14 +142,6 @@ TEST_F(ShardStoreTest, LocatorsAreReadWholeAndHaveTheDigestOfTheirShards) {
   EXPECT_EQ(get_store().get_contents(kTestPg).locator_digest, VersionDigest());
 }
 
-TEST_F(ShardStoreTest, DigestCountsNoShardOfADropThatStartedEarlier) {
-  write_shard(1);
-  TaskScope tasks;
-  tasks.spawn(get_shards().erase_shard(kTestSet, {2, 7}));
-  tasks.spawn(get_shards().drop_set(kTestSet));
-  EXPECT_EQ(run_task(get_shards().fetch_contents(kTestSet)), ShardSetContents());
-}
-
 TEST_F(ShardStoreTest, ExtractionTakesNeitherAShardNorALocatorForTheObject) {
   write_shard(1);
   const StoredObject locator = commit_object(make_locator_record(write_shard(2).header));
@@ -158,6 +150,22 @@ TEST_F(ShardStoreTest, ExtractionTakesNeitherAShardNorALocatorForTheObject) {
   ASSERT_TRUE(extractor.add_log(machine.get_process().get_file_system()));
   EXPECT_THAT(extractor.list_keys(), testing::ElementsAre(locator.key));
   EXPECT_TRUE(has_error_code(extractor.read_object(locator.key), ErrorCode::Corrupt));
+}
+
+// After a restart the erasure waits for its index row, and the drop waits behind it.
+TEST(ShardOrder, DigestCountsNoShardOfADropThatStartedEarlier) {
+  DiskStoreHarness harness(DiskBackend::Threads);
+  ASSERT_TRUE(harness.restart_store());
+  for (Sequence version = 1; version <= 100; ++version) {
+    ASSERT_TRUE(harness.run_task(harness.get_store().get_shards().write_shard(
+        kTestSet, make_test_shard(kTestSet, {version, 7}, 3000))));
+  }
+  ASSERT_TRUE(harness.restart_store());
+  ShardStore& shards = harness.get_store().get_shards();
+  TaskScope tasks;
+  tasks.spawn(shards.erase_shard(kTestSet, {2, 7}));
+  tasks.spawn(shards.drop_set(kTestSet));
+  EXPECT_EQ(harness.run_task(shards.fetch_contents(kTestSet)), ShardSetContents());
 }
 
 TEST(ShardIndexDamage, ScrubDetectsALostRowAndTheRebuildRestoresItFromTheLog) {
