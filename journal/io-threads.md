@@ -67,6 +67,42 @@ separate that from the handoffs.
 
 `reckon put` now hashes on a second thread, which gained 27% for 1 GiB. A larger chunk window was not tried again.
 
+## Handoffs only from a busy loop
+
+At the rate of a real node, the loop is idle and a handoff buys nothing. Four variants ran at the same time on a busy Zen 5 guest, at fixed rates.
+Cells are the nodes' CPU time in us per MiB, in two runs.
+
+| Load | Release 0.4 | Threads | With a low watermark on the loop | Also no handoff below 50% utilization |
+|---|---|---|---|---|
+| 800 uncached gets a second | 1,231, 1,137 | 1,106, 1,008 | 1,065, 981 | 1,033, 986 |
+| 150 puts a second | 6,156, 5,007 | 5,361, 4,650 | 5,657, 4,361 | 4,716, 3,944 |
+| 1,000 cached gets a second | 667, 571 | 679, 571 | 677, 552 | 586, 524 |
+
+**A threshold alone was wrong at saturation.** Handoffs lower the utilization, so the loop settled at the threshold. On the idle Zen 3 guest, one stream's put fell from
+796 (778-846) to 535 (523-564) MiB/s, and uncached gets from 2,403 to 2,179 MiB/s. A threshold of 25% gave 728 and 2,228. A loop therefore stays busy for 200 ms. With that
+rule, 60 puts a second took 0.87, 0.89 and 0.97 of the CPU time without it, and 46 sleeps per MiB instead of 58. A step that only sends also no longer tries to receive.
+
+Commit fee25185 then alternated with release 0.4 on a Zen 3 guest whose host was busy. Cells are medians (ranges) of three runs, and **no difference exceeds the ranges.**
+
+| Load, us per MiB | Release 0.4 | fee25185 | Ratio |
+|---|---|---|---|
+| Uncached get, closed loop | 1,559 (1,234-2,085) | 1,527 (1,517-1,726) | 0.98 |
+| The same, 800 a second | 1,815 (1,166-1,939) | 1,598 (1,332-1,857) | 0.88 |
+| Put on disk, closed loop | 6,045 (5,140-6,158) | 6,309 (5,159-8,351) | 1.04 |
+| The same, 150 a second | 7,132 (5,750-13,640) | 7,273 (5,299-7,552) | 1.02 |
+| Cached get, closed loop, at 3,973 and 5,511 MiB/s | 993 (809-1,481) | 1,218 (1,171-1,566) | 1.23 |
+| The same, 4,000 a second | 1,182 (903-1,271) | 1,036 (975-1,232) | 0.88 |
+
+At equal rates a cached get costs no more than in release 0.4, so its higher cost in a closed loop comes with the higher rate.
+
+## One stream
+
+[performance.md](../docs/performance.md#large-objects) has each interface. The largest gap was Python's get, which copied the result and took its page faults on one thread.
+Up to eight threads now share that. A put did not gain from a window of 16 or 32 chunks, or from 16 MiB in execution at the primary. By the costs below, one connection's
+cipher and socket work take about 1 ms for each MiB, and a stream has one connection on each hop.
+
+A window of 32 raised a streaming get from 1,729 (1,459-1,773) to 2,290 (2,130-2,299) MiB/s. It stays at 8: it bounds a stream's memory, and the time for which a chunk may wait behind others on a link that becomes slow.
+
 ## What stands in the way
 
 The target was 0.6 times the CPU time of release 0.4. These are the first version's profiles on the Zen 3 guest, in us per MiB:
@@ -79,6 +115,14 @@ The target was 0.6 times the CPU time of release 0.4. These are the first versio
 The cipher, TCP and the file system take 5,600 of the put, which is 0.74 times release 0.4's total, and no change in this design reduces them.
 intel-ipsec-mb 1.3 has no AES-GCM with 256-bit VAES, and kTLS and `MSG_ZEROCOPY` need a real network card. What remains is the
 handoffs, at 13 sleeps for a put, and the cold caches that they cause.
+
+Bare loops of the necessary passes ran once beside the runs of fee25185, with no disk, protocol or handoff. Checksum and encryption in one pass took 356 us per MiB, a TCP send 528,
+its receiver 272, and decryption with the checksum 393. That is 883 for a get and 3,757 for a put, or **0.57 and 0.62 times the medians of release 0.4 before any disk work.**
+The target is out of reach on this guest. In a Zen 5 profile of an uncached get, `send` was 27%, the read 13%, sleeps and wakeups about 14%, the cipher 8%, the copy before it 7% and the
+checksum 7%. No function of ours reached 1%.
+
+Submitting large reads from the loop would save two of a get's four sleeps, but `io_uring_enter` can wait for the device. In the bare loops, OpenSSL's AES-GCM took 253 us against
+intel-ipsec-mb's 353 on Zen 3. If that repeats, it would save a put 500 us per MiB.
 
 ## Reusing segments was not built
 
