@@ -46,39 +46,42 @@ with the damaged disk and 236 million without.
 
 ## The shard task
 
-One task of the writable activation's primary runs these jobs, one at a time, and ends with the activation.
-Every request to a holder names the store, the slot, the table's version and the `ShardId`.
+One task of the writable activation's primary (`pg/coding`) runs these jobs, one at a time, and ends with the activation.
+Every request to a holder names the store, the slot, the table's version and the `ShardId`. Every vote is a `VersionCheck`, as for
+expiry and chunks, and carries the table, which each member keeps.
 
 **Encoding**
 
 1. Select a record that is old and large enough, not disputed (`SKIPPING_DISPUTED`), and not about to expire.
-2. All R members confirm its version (`VOTE_BEFORE_ENCODING`). The request carries the table, which each member keeps.
+2. All R members confirm its version and sequence number (`VOTE_BEFORE_ENCODING`).
 3. `encode_content()`, and write each shard to its slot's current holder. The holder calls `verify_shard()`, keeps one row
    for each version (`ROW_PER_VERSION`), syncs even if it has the row (`SYNC_OF_DUPLICATE`), and replies with the stored
    content hash, which must match (`HASH_IN_ACKNOWLEDGEMENT`).
-4. `can_commit_locator()` must hold (`EVERY_ACKNOWLEDGEMENT`). To go on without a slot, first record it as incomplete.
+4. `can_commit_locator()` must hold (`EVERY_ACKNOWLEDGEMENT`). After a holder has failed for 2 minutes, its slot is recorded as
+   incomplete, and the encoding starts again without it.
 5. Submit the locator to this activation only (`LOCATOR_IN_OWN_ACTIVATION`), on the condition (`CONDITION`) that the
-   row's `sequence` is unchanged (`SEQUENCE_IN_CONDITION`). `PgHost::mutate_object` and `apply_confirmed_mutations` do
-   neither: they wait for the next activation, and compare versions. `Condition` needs a new kind.
+   row's `sequence` is unchanged (`SEQUENCE_IN_CONDITION`).
 
 **Collection** of a shard that a holder lists, or whose locator was replaced a grace period ago
 
-1. All R members (`PEER_IN_VOTE`), each with the history (`HISTORY_IN_VOTE`) and a watermark at or above the shard's version
-   (`WATERMARK_IN_VOTE`), confirm that the key is absent, has a later version, or has a locator with another content hash.
+1. All R members (`PEER_IN_VOTE`), each with the history since the key's row (`HISTORY_IN_VOTE`) and a watermark at or above the shard's version
+   (`WATERMARK_IN_VOTE`), confirm that the version is not current, or has a locator with another content hash.
    The shards of a current version are never garbage, even without a locator (`KEEPING_CURRENT_VERSION`).
 2. Erase the shard by its `ShardId`. A write that arrives later is garbage for the next pass.
 
-**Repair** needs no vote, so any member that has the locator may do it. Fetch the shard from a former holder, or any k, through
-`ShardDecoder` (`HASH_IN_REPAIR`), and write it as in encoding. Repair the pgs with the fewest spare slots first.
+**Repair** needs no vote. It follows a digest that differs: list the slot, and compare it with the locators. Mark the slot incomplete if it
+lacks rows. Fetch each shard from a former holder, or any k, through `ShardDecoder` (`HASH_IN_REPAIR`), and write it as in encoding. A node
+repairs four pgs at a time, those with the fewest spare slots first.
 
 **Verification and release**
 
-1. No locator is queued or pending, even after a timeout (`NO_PENDING_LOCATOR`).
-2. At one watermark, all R members (`PEER_IN_VERIFICATION`) have the whole history (`HISTORY_IN_VERIFICATION`) and equal
-   locator digests. The request carries the table (`TABLE_BEFORE_RELEASE`).
+1. No locator is queued or pending (`NO_PENDING_LOCATOR`). The encoder waits for its commits without a timeout.
+2. All R members (`PEER_IN_VERIFICATION`) have the whole history (`HISTORY_IN_VERIFICATION`), the primary's
+   locator digest and the table (`TABLE_BEFORE_RELEASE`).
 3. The current holder syncs, and returns its digest without the shards that the primary names as garbage. It must
    equal the members' (`DIGEST_MATCH`). Naming a live shard can only cause a mismatch.
-4. A corrupt row or a placeholder passes only if no former holder that is not lost can have that shard, and it cannot be reconstructed.
+4. A corrupt row or a placeholder passes only if no former holder has that shard, and it cannot be reconstructed. Even then the
+   slot stays unverified while it lists a lost holder, which may return with the shard.
 5. A `SlotUpdate` marks the slot verified.
 
 ## Holders and readers
@@ -93,7 +96,7 @@ reports `corrupt` only if both are unchanged. Without the monitors it reports `u
 
 ## Outside the model
 
-The simulator must check these, and the model's invariants after every step.
+The model has none of these.
 
 | Subject | Rule |
 |---|---|
@@ -104,12 +107,41 @@ The simulator must check these, and the model's invariants after every step.
 | `node extract` | It decodes from shards, or fails. |
 | Liveness | A coded read needs k reachable holders, also through relays and on nodes that are down but running. |
 
-## Remaining work
+## What building it showed
 
-The formats, codec, read planner, slot targets and transitions, redundancy function and the store's shard sets exist. The three packages share
-no file. The first adds `protocol/slot_messages.h` and the second `protocol/shard_messages.h`, before anything else.
+| Subject | Finding |
+|---|---|
+| Garbage without a key | A listing has no keys, and a corrupt row or a placeholder has no header to read one from. So each member scans its index for up to 4,096 versions at once. A wrong index then counts an earlier row of the key as a replacement too. The model was changed to allow that, and to let a member with a row of the key vote without the earlier history; all its searches gave the same outcomes. |
+| Forgotten garbage | The queue of replaced locators is in the primary's memory. A listing costs a scan on each member, so a verified slot that has only too many shards is listed at most every 5 minutes, unless an operator's command asks about it. |
+| Idle pgs | The encoder keeps the ranges that it has scanned, and reads each row once. An idle pg costs k+m digest requests in 10 minutes. After a restart, a primary scans its pgs once more. |
+| A primary's pg record | Wrong guess: that it shows when a new member has the history. Members tell only the monitors, so idle pgs never encoded their older records, in about 1.5% of the seeds. The task now reads the record while it waits. |
+| `node lost` | It first asked only active primaries for intact slots, while a pg can need that command to become active. 4% of the seeds deadlocked. |
+| Placeholders | They first let any slot be verified. A store that returned after it had counted as lost then dropped the last shards ([REC-60](bugs/REC-60.md)), and status showed no damage. Both need more faults than P1 allows, so neither the model nor the random simulation found them. |
+| `monitor recover` | A store that joined afterwards and held only shards was refused at its next restart. One seed of 600 found it. |
 
-| Package | Work | Files, under `src/` |
-|---|---|---|
-| Holders and reads | Write, read, list, digest and erase requests; the drop and its fence; each member's table; the coded reader, with length limits applied first and the wait reported; a cache of decoded records; `node extract`; copy pages sized by stored bytes; `detect_restriction` | `pg/shards/{shard_service,shard_set_dropper,slot_table_cache,coded_reader}.*`, `protocol/{shard_messages.h,object_settings.*}`, the rest of `node/`, `pg/host/`, `pg/holders/copy_page.*`, `erasure/`, `store/` |
-| Shard task | The four jobs, their votes and the condition on `sequence`; pacing; disputes; the simulator's checks, scenarios and mutations | `pg/shards/{shard_task,record_encoder,shard_collector,slot_repairer,slot_verifier}.*`, `pg/{peering,write,collection,scrub}/`, `pg/holders/version_confirmation.*`, `protocol/{client,confirmation}_messages.*`, and `tests/simulation/` |
+**Pacing.** `CodingLoad` in `load_test` converts 2,000 objects of 256 KiB on 15 nodes with links of 6 and 12 MB/s, under 40 operations a
+second. Its times are simulated, from one seed. Without encoding, the p99 is 76 to 101 ms for reads and about 260 ms for writes.
+
+| Variant | Read p99, ms | Write p99, ms | 95% coded after, s |
+|---|---|---|---|
+| The first shared pacer, which counted steps | 465 | 793 | 21 |
+| That, and a byte rate for encoding alone, lowered when shard writes were late | 309 | 450 | 33 |
+| The [pacer](repair-pacing.md) that counts bytes, with batches of 1 MiB | 369 | 422 | 28 |
+| **That pacer, with batches of its page size** | 179 | 321 | 44 |
+
+The second variant was discarded, since the third does the same for all background work. Reads still miss the required factor of 1.5 here:
+the shards of one record take up to 60 ms on these links.
+
+**Repair.** In the same test, with links of 6 MB/s, a node's slots are restored in 8.9 s. Receiving k+1 shards for each, spread evenly over the nodes, would take
+5.0 s. It reads exactly k shards for each. Background reads first hedged after 500 ms, the time for which the throttle lets a step queue, and then read 8.5.
+Only primaries repair, so the one with the most affected pgs ends last.
+
+**Evidence.** `ShardChecker` checks the model's invariants at each step of a simulation that could break one. The scenarios `Encoding`, `ShardCollection`,
+`SlotRepair` and `ShardReturn` detect a mutation of each rule of the shard task.
+
+| Not handled | Effect |
+|---|---|
+| A primary without the history, as on a full disk | It repairs and verifies no slot, although another member could repair. |
+| A locator that is corrupt on all members | Its pg's slots are not verified after a move until the object is deleted. The shards' headers could restore it. |
+| Other content under the version of a current record, after a rebuild that lost data | That record stays replicated. |
+| Split | No vote tests the pg's hash range yet. |

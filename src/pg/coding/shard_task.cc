@@ -83,12 +83,12 @@ void ShardTask::follow_holders() {
   const SlotSet up_slots = context_.list_up_slots();
   const bool is_first = holders_.empty();
   holders_.resize(table.slots.size());
-  for (SlotIndex slot = 0; slot < table.slots.size(); ++slot) {
+  for (size_t slot = 0; slot < table.slots.size(); ++slot) {
     const SlotHolder& holder = table.slots[slot].holders.front();
     const HolderState state{holder, map.get_liveness(holder.node_id).boot_id, up_slots[slot]};
     if (std::exchange(holders_[slot], state) == state && !is_first) continue;
     intact_slots_.reset(slot);
-    encoder_.record_holder_change(slot, state.is_up);
+    encoder_.record_holder_change(static_cast<SlotIndex>(slot), state.is_up);
     schedule_check(SlotSet().set(slot));
   }
 }
@@ -197,6 +197,8 @@ Task<void> ShardTask::record_gaps(SlotSet slots) {
 }
 
 Task<void> ShardTask::check_slots(IrreparableShards irreparable_shards) {
+  // The repair that follows must see every slot in which such a record may still lack its shard.
+  if (!context_.node.undecodable_records[context_.pg].empty()) unchecked_slots_.set();
   const SlotSet slots = unchecked_slots_ & context_.list_up_slots();
   unchecked_slots_ &= ~slots;
   const std::vector<HolderState> compared_holders = holders_;
@@ -206,6 +208,9 @@ Task<void> ShardTask::check_slots(IrreparableShards irreparable_shards) {
   follow_holders();
   for (const SlotIndex slot : list_slot_indexes(slots)) {
     intact_slots_[slot] = comparison.intact_slots[slot] && holders_[slot] == compared_holders[slot];
+  }
+  if (comparison.intact_slots.count() >= context_.table->profile.data_count) {
+    context_.node.undecodable_records.erase(context_.pg);
   }
 
   const bool is_listing_due = get_time() >= surplus_listing_time_;

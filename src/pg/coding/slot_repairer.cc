@@ -67,7 +67,8 @@ Task<void> SlotRepairer::compare_locators() {
   }
   std::erase_if(context_.node.undecodable_records[context_.pg], [&](const auto& entry) {
     const auto listed = listed_shards_.find(entry.first);
-    return listed == listed_shards_.end() || !listed->second.has_locator;
+    return listed == listed_shards_.end() || !listed->second.has_locator ||
+           (slots_ & ~listed->second.intact_slots).none();
   });
 }
 

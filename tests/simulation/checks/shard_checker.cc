@@ -185,7 +185,7 @@ void ShardChecker::check_locator(PgId pg, ShardId id) {
 
 SlotSet ShardChecker::list_intact_slots(PgId pg, const SlotTable& table, ShardId id) const {
   SlotSet slots;
-  for (SlotIndex index = 0; index < table.slots.size(); ++index) {
+  for (size_t index = 0; index < table.slots.size(); ++index) {
     slots[index] = std::ranges::any_of(table.slots[index].holders, [&](const SlotHolder& holder) {
       if (is_damaged(holder)) return false;
       const auto& sets = disks_.at(holder.node_id).sets;

@@ -63,7 +63,7 @@ Result<void> check_pg_shards(SimulatedCluster& cluster, PgId pg) {
   const VersionDigest digest = get_primary_store(cluster, pg).get_contents(pg).locator_digest;
   const SlotTable* const table = cluster.find_slot_table(pg);
   if (table == nullptr) return make_error(kUnconverged, "pg {} has no slot table", pg);
-  for (SlotIndex index = 0; index < table->slots.size(); ++index) {
+  for (size_t index = 0; index < table->slots.size(); ++index) {
     Store* const store = find_holder_store(cluster, table->slots[index]);
     if (store == nullptr || !table->slots[index].is_verified()) {
       return make_error(kUnconverged, "slot {} of pg {} is not verified on a running store", index,

@@ -50,6 +50,7 @@ TEST_F(ShardReturn, DirectoriesThatWereNotMountedRestoreTheRecord) {
   start_nodes(holders);
   wait_for_shard_convergence();
   EXPECT_EQ(read_value(a, "key"), kValue);
+  wait_until([&] { return get_pg_host(a).get_damage_report().irreparable_objects.empty(); });
 }
 
 TEST_F(ShardReturn, OneNodeThatWasWronglyDeclaredLostRestoresTheRecord) {
