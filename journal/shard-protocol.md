@@ -117,6 +117,7 @@ The model has none of these.
 | A primary's pg record | Wrong guess: that it shows when a new member has the history. Members tell only the monitors, so idle pgs never encoded their older records, in about 1.5% of the seeds. The task now reads the record while it waits. |
 | `node lost` | It first asked only active primaries for intact slots, while a pg can need that command to become active. 4% of the seeds deadlocked. |
 | Placeholders | They first let any slot be verified. A store that returned after it had counted as lost then dropped the last shards ([REC-60](bugs/REC-60.md)), and status showed no damage. Both need more faults than P1 allows, so neither the model nor the random simulation found them. |
+| Holders that refuse shards | The encoder first went on to the next batch, so two full holders let the others fill with shards of current versions, which no vote may erase. It now repeats the same batch, and the node's other pgs start none. |
 | `monitor recover` | A store that joined afterwards and held only shards was refused at its next restart. One seed of 600 found it. |
 
 **Pacing.** `CodingLoad` in `load_test` converts 2,000 objects of 256 KiB on 15 nodes with links of 6 and 12 MB/s, under 40 operations a

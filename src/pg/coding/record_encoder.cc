@@ -5,6 +5,28 @@
 
 namespace reckon {
 
+SlotSet RecordEncoder::list_full_slots() const {
+  const PgContext& node = context_.node;
+  SlotSet slots;
+  for (size_t slot = 0; slot < context_.get_slot_count(); ++slot) {
+    const NodeId holder = context_.table->slots[slot].holders.front().node_id;
+    const auto report = node.full_peers.find(holder);
+    // A repeated batch renews the report several times in this period.
+    slots[slot] = holder == node.self.node_id ? node.store.get_usage().is_full
+                                              : report != node.full_peers.end() &&
+                                                    node.scheduler.get_time() - report->second <
+                                                        node.options.shards.gap_delay;
+  }
+  return slots;
+}
+
+void RecordEncoder::run_maintenance() {
+  if (!queue_.has_records()) return;
+  for (const SlotIndex slot : list_slot_indexes(list_full_slots())) {
+    failure_times_.try_emplace(slot, context_.node.scheduler.get_time());
+  }
+}
+
 void RecordEncoder::record_holder_change(SlotIndex slot, bool is_up) {
   if (!is_up) {
     failure_times_.try_emplace(slot, context_.node.scheduler.get_time());
@@ -34,8 +56,10 @@ bool RecordEncoder::can_commit(SlotSet acknowledged_slots) const {
 
 bool RecordEncoder::is_due() const {
   if (!queue_.has_records()) return queue_.is_scan_due();
+  // Otherwise each pg would leave a batch of shards on the holders that still have space.
+  const SlotSet full_slots = is_repeating_batch_ ? SlotSet() : list_full_slots();
   return context_.node.scheduler.get_time() >= pause_end_time_ &&
-         can_commit(context_.list_up_slots());
+         can_commit(context_.list_up_slots() & ~full_slots);
 }
 
 Task<void> RecordEncoder::run_step() {
@@ -46,9 +70,10 @@ Task<void> RecordEncoder::run_step() {
       queue_.get_batch(std::min<uint64_t>(throttle.get_max_page_bytes(), kMaxInlineSize));
   const MonotonicTime start_time = scheduler.get_time();
   const size_t concurrent_count = throttle.get_granted_count();
-  const bool is_encoded = co_await encode_batch(batch);
-  queue_.finish_batch(batch.size(), !is_encoded);
-  if (!is_encoded) {
+  const Outcome outcome = co_await encode_batch(batch);
+  is_repeating_batch_ = outcome == Outcome::HoldersFailed;
+  if (!is_repeating_batch_) queue_.finish_batch(batch.size(), outcome == Outcome::RecordFailed);
+  if (outcome != Outcome::Finished) {
     RECKON_COUNT_EVENT("pg_encoding_deferred");
     pause_end_time_ = scheduler.get_time() + pause_backoff_.get_next_delay(scheduler);
     co_return;
@@ -59,7 +84,7 @@ Task<void> RecordEncoder::run_step() {
   throttle.record_page(size_bytes, concurrent_count, scheduler.get_time() - start_time);
 }
 
-Task<bool> RecordEncoder::encode_batch(std::vector<IndexedObject> batch) {
+Task<RecordEncoder::Outcome> RecordEncoder::encode_batch(std::vector<IndexedObject> batch) {
   bool has_failed = false;
   std::vector<PendingCheck> checks;
   for (const IndexedObject& row : batch) {
@@ -80,9 +105,10 @@ Task<bool> RecordEncoder::encode_batch(std::vector<IndexedObject> batch) {
   }
   std::vector<PendingMutation> mutations;
   std::vector<ShardId> ids;
+  Outcome outcome = Outcome::Finished;
   for (const auto& [index, future] : writes) {
     ShardWrites result = co_await future;
-    has_failed |= result.has_failed;
+    outcome = std::max(outcome, result.outcome);
     if (!result.locator) continue;
     ids.push_back(ShardId::from_locator(result.locator->info));
     mutations.push_back({std::move(checks[index]), {.object = std::move(*result.locator)}});
@@ -101,20 +127,21 @@ Task<bool> RecordEncoder::encode_batch(std::vector<IndexedObject> batch) {
     collector_.add_candidate(ids[index], mutations[index].mutation.object.key, 0s);
     has_failed = true;
   }
-  co_return !has_failed;
+  co_return has_failed ? std::max(outcome, Outcome::RecordFailed) : outcome;
 }
 
 Task<RecordEncoder::ShardWrites> RecordEncoder::write_shards(ExpectedVersion expected) {
   const Result<StoredObject> record = co_await context_.read_record(expected.key);
-  if (!record) co_return ShardWrites{.has_failed = true};
+  if (!record) co_return ShardWrites{Outcome::RecordFailed};
   if (record->info.sequence != expected.sequence) {
-    co_return ShardWrites{.has_failed = record->info.sequence < expected.sequence};
+    co_return ShardWrites{record->info.sequence < expected.sequence ? Outcome::RecordFailed
+                                                                    : Outcome::Finished};
   }
   const Future<Result<EncodedContent>> encoding =
       compute_in_background(context_.node.scheduler,
                             std::bind_front(encode_content, context_.table->profile, record->data));
   const Result<EncodedContent> content = co_await encoding;
-  if (!content) co_return ShardWrites{.has_failed = true};
+  if (!content) co_return ShardWrites{Outcome::RecordFailed};
 
   ShardHeader header = make_shard_header(*record, content->locator, 0);
   collector_.add_candidate(header.get_id(), header.key, context_.node.options.chunk_grace_period);
@@ -126,21 +153,28 @@ Task<RecordEncoder::ShardWrites> RecordEncoder::write_shards(ExpectedVersion exp
                                                                   {header, content->shards[slot]}));
   }
   SlotSet acknowledged_slots;
+  // These refuse only this shard.
+  SlotSet refusing_slots;
   for (const auto& [slot, write] : writes) {
     const Result<void> result = co_await write;
     acknowledged_slots[slot] = result.has_value();
-    record_write_result(slot, result);
+    refusing_slots[slot] = has_error_code(result, ErrorCode::ConditionFailed) ||
+                           has_error_code(result, ErrorCode::InvalidArgument);
+    const NodeId holder = context_.table->slots[slot].holders.front().node_id;
+    if (has_error_code(result, ErrorCode::NoSpace)) {
+      context_.node.full_peers[holder] = context_.node.scheduler.get_time();
+    }
+    if (result) {
+      context_.node.full_peers.erase(holder);
+      failure_times_.erase(slot);
+    } else if (!refusing_slots[slot]) {
+      failure_times_.try_emplace(slot, context_.node.scheduler.get_time());
+    }
   }
-  if (!can_commit(acknowledged_slots)) co_return ShardWrites{.has_failed = true};
-  co_return ShardWrites{make_locator_record(header)};
-}
-
-void RecordEncoder::record_write_result(SlotIndex slot, const Result<void>& result) {
-  if (result) {
-    failure_times_.erase(slot);
-  } else if (result.error().code != ErrorCode::ConditionFailed) {
-    failure_times_.try_emplace(slot, context_.node.scheduler.get_time());
+  if (!can_commit(acknowledged_slots)) {
+    co_return ShardWrites{refusing_slots.any() ? Outcome::RecordFailed : Outcome::HoldersFailed};
   }
+  co_return ShardWrites{.locator = make_locator_record(header)};
 }
 
 }  // namespace reckon

@@ -15,6 +15,8 @@ class RecordEncoder {
 
   // Call it when the current holder of `slot` has been replaced, restarted, or marked up or down.
   void record_holder_change(SlotIndex slot, bool is_up);
+  // Notes the holders that are full. Requires the slot table.
+  void run_maintenance();
   // Returns the complete slots that have held up the encoding for ShardOptions::gap_delay, if the
   // pg can go on without them.
   SlotSet list_overdue_gaps() const;
@@ -25,16 +27,26 @@ class RecordEncoder {
   Task<void> run_step();
 
  private:
-  struct ShardWrites {
-    // Absent if the record has been replaced, or after an error.
-    std::optional<StoredObject> locator;
-    bool has_failed = false;
+  // From best to worst.
+  enum class Outcome : uint8_t {
+    // The record has a locator, or has been replaced.
+    Finished,
+    RecordFailed,
+    // Any other record would fail too, and leave further shards on the other holders.
+    HoldersFailed,
   };
 
-  // Returns whether every record of `batch` has a locator or has been replaced.
-  Task<bool> encode_batch(std::vector<IndexedObject> batch);
+  struct ShardWrites {
+    Outcome outcome = Outcome::Finished;
+    // Present if it may be submitted.
+    std::optional<StoredObject> locator;
+  };
+
+  // Returns the worst outcome of the records of `batch`.
+  Task<Outcome> encode_batch(std::vector<IndexedObject> batch);
   Task<ShardWrites> write_shards(ExpectedVersion expected);
-  void record_write_result(SlotIndex slot, const Result<void>& result);
+  // Returns the slots whose holders this node has recently found full, in any pg.
+  SlotSet list_full_slots() const;
   bool can_commit(SlotSet acknowledged_slots) const;
 
   CodingContext& context_;
@@ -42,6 +54,8 @@ class RecordEncoder {
   EncodingQueue queue_;
   // For each slot whose holder is down or refuses shards, since when.
   std::map<SlotIndex, MonotonicTime> failure_times_;
+  // The first batch of the queue has shards on some holders, so its repetition takes no space.
+  bool is_repeating_batch_ = false;
   // A holder that is up but fails would otherwise cost a read and an encoding of each record.
   MonotonicTime pause_end_time_ = MonotonicTime::min();
   Backoff pause_backoff_{context_.node.options.maintenance_interval / 4,

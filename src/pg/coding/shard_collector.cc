@@ -38,6 +38,11 @@ std::set<ShardId> ShardCollector::list_extra_shards() const {
   return ids;
 }
 
+bool ShardCollector::has_uncollected_shards() const {
+  const Sequence committed = context_.node.store.get_replica(context_.pg).committed;
+  return !listed_shards_.empty() && listed_shards_.begin()->version <= committed;
+}
+
 Task<void> ShardCollector::collect_candidates() {
   Scheduler& scheduler = context_.node.scheduler;
   const MonotonicTime now = scheduler.get_time();
@@ -103,8 +108,8 @@ Task<void> ShardCollector::erase_candidates(std::vector<ShardId> ids) {
 
 Task<void> ShardCollector::collect_listed_shards(SlotsByShard shards) {
   listed_shards_.clear();
-  has_uncollected_shards_ = false;
-  // After a rebuild of the monitors that lost data, a version can be above the watermark.
+  // A version can be above the watermark if this primary has been replaced, or after a rebuild of
+  // the monitors that lost data.
   const Sequence committed = context_.node.store.get_replica(context_.pg).committed;
   while (!shards.empty()) {
     const bool is_covered = shards.begin()->first.version <= committed;
@@ -120,9 +125,7 @@ Task<void> ShardCollector::collect_listed_shards(SlotsByShard shards) {
       if (is_garbage) batch = co_await erase_shards(std::move(batch));
     }
     for (const auto& [id, slots] : batch) {
-      if (slots.none()) continue;
-      has_uncollected_shards_ |= is_covered;
-      if (listed_shards_.size() < kMaxRetainedShardCount) listed_shards_.insert(id);
+      if (slots.any() && listed_shards_.size() < kMaxRetainedShardCount) listed_shards_.insert(id);
     }
   }
 }

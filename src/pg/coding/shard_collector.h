@@ -25,7 +25,7 @@ class ShardCollector {
   // Returns the shards that holders are known to have beside those of the locators.
   std::set<ShardId> list_extra_shards() const;
   // Returns whether the last collect_listed_shards() left garbage that another listing must find.
-  bool has_uncollected_shards() const { return has_uncollected_shards_; }
+  bool has_uncollected_shards() const;
 
   bool is_due() const { return context_.node.scheduler.get_time() >= next_due_time_; }
   Task<void> collect_candidates();
@@ -52,7 +52,6 @@ class ShardCollector {
   MonotonicTime next_due_time_ = MonotonicTime::max();
   // What collect_listed_shards() could not erase.
   std::set<ShardId> listed_shards_;
-  bool has_uncollected_shards_ = false;
 };
 
 }  // namespace reckon

@@ -27,6 +27,7 @@ void ShardTask::run_maintenance(const PoolCoding& settings) {
 
   collector_.add_replaced_locators();
   encoder_.get_queue().run_maintenance(settings);
+  if (context_.table) encoder_.run_maintenance();
   // A member may have completed its history, so that it can now vote.
   ActivationContext& active = member->get_context();
   const uint64_t record_version = active.replica.get_record().version;
