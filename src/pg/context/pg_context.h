@@ -28,7 +28,7 @@ struct PgContext {
   Store& store;
   NodeServices& services;
   MapPointer map;
-  // The peers whose last append reply reported a full store, and the time of that reply.
+  // The peers whose last reply to an append or a shard showed a full store, and when it arrived.
   absl::flat_hash_map<NodeId, MonotonicTime> full_peers;
   // The entries that this node has received from primaries.
   uint64_t received_entry_count = 0;

@@ -20,7 +20,11 @@ SimulatedNode& draw_slot_holder(FaultContext& context) {
 Task<void> move_slot(FaultContext& context) {
   const NodeId id = draw_slot_holder(context).get_id();
   spdlog::info("move the slots of node{}", id);
-  for (const uint32_t weight : {kUnitWeight / 256, kUnitWeight}) {
+  // A full map can be smaller than a delta that changes every node, which MapChecker accepts only
+  // if the topology differs.
+  const auto final_weight =
+      static_cast<uint32_t>(kUnitWeight + context.random.draw_integer(1, 255));
+  for (const uint32_t weight : {kUnitWeight / 256, final_weight}) {
     co_await context.cluster.call_admin(SetWeightsRequest{.weights = {{id, weight}}}, 2s);
     co_await context.sleep_for_fault_duration();
   }
