@@ -135,6 +135,11 @@ bool ShardService::drop_released_set(PgId set, const SlotTable& table) {
   return true;
 }
 
+bool ShardService::has_served_set(PgId set) const {
+  const auto fence = drop_fences_.find(set);
+  return fence != drop_fences_.end() && fence->second > 0;
+}
+
 void ShardService::run_maintenance() {
   reported_pgs_.clear();
   const std::map<PgId, uint64_t> previous_counts = std::exchange(corrupt_counts_, {});

@@ -32,6 +32,8 @@ class ShardService {
   // Drops `set` if `table` shows that another store has all its shards, and returns whether it
   // does. The monitor leader must have sent `table` to this process.
   bool drop_released_set(PgId set, const SlotTable& table);
+  // Returns whether a request to this process has named `set`.
+  bool has_served_set(PgId set) const;
   // Drops the sets of deleted pools, and reports newly corrupt shards.
   void run_maintenance();
   // As of the last maintenance. Placeholders count too.

@@ -1,7 +1,9 @@
 #include "pg/shards/slot_table_follower.h"
 
+#include <ranges>
+
 #include "common/event_counter.h"
-#include "runtime/backoff.h"
+#include "map/placement.h"
 
 namespace reckon {
 namespace {
@@ -10,11 +12,16 @@ namespace {
 // a change from while this node was no member.
 constexpr int kMaintenanceCountPerPoll = 60;
 constexpr Duration kTableReadPause = 20ms;
+constexpr size_t kMaxSurveyedSetCount = 512;
 
 }  // namespace
 
 SlotTableFollower::SlotTableFollower(PgContext& context, const PgTable& pgs, ShardService& service)
-    : context_(context), pgs_(pgs), service_(service) {
+    : context_(context),
+      pgs_(pgs),
+      service_(service),
+      survey_backoff_(context.options.maintenance_interval,
+                      kMaintenanceCountPerPoll * context.options.maintenance_interval) {
   context_.messenger.register_handler<NotifySlotChangesRequest>(
       {Role::Monitor}, [this](const NotifySlotChangesRequest& request, const auto& responder) {
         handle_notification(request);
@@ -136,11 +143,68 @@ Task<bool> SlotTableFollower::read_tables(const Waiters& batch) {
   }
   for (const PgId set : sets) {
     const auto table = tables->find(set.get_replica_pg());
-    if (table == tables->end()) continue;
-    examined_versions_[set] =
-        service_.drop_released_set(set, table->second) ? 0 : table->second.version;
+    if (table != tables->end()) examine_set(set, table->second);
   }
   co_return true;
+}
+
+// A process that has served a set has seen the table that preceded its release. Any other may be
+// reading an outdated table, or the successor may have failed since, so it asks the primary too.
+void SlotTableFollower::examine_set(PgId set, const SlotTable& table) {
+  const auto slot = static_cast<SlotIndex>(set.get_shard_slot());
+  if (service_.has_served_set(set) ||
+      !can_drop_shard_set(table, slot, context_.self.store_id, /*request_version=*/0)) {
+    examined_versions_[set] = service_.drop_released_set(set, table) ? 0 : table.version;
+    return;
+  }
+  examined_versions_[set] = 0;
+  unserved_sets_[set] = table;
+  surveyor_.request_run();
+}
+
+Task<void> SlotTableFollower::drop_unserved_sets() {
+  bool has_dropped_all = true;
+  while (!unserved_sets_.empty()) {
+    std::map<NodeId, std::map<PgId, SlotTable>> sets_by_primary;
+    for (size_t count = 0; count < kMaxSurveyedSetCount && !unserved_sets_.empty(); ++count) {
+      auto set = unserved_sets_.extract(unserved_sets_.begin());
+      const PgId pg = set.key().get_replica_pg();
+      if (context_.map->find_pool(pg.pool) == nullptr) continue;
+      const ReplicaSet members = compute_replica_set(*context_.map, pg);
+      if (!members.empty()) sets_by_primary[members.front()].insert(std::move(set));
+    }
+    TaskScope tasks;
+    std::vector<Future<bool>> results;
+    results.reserve(sets_by_primary.size());
+    for (auto& [primary, sets] : sets_by_primary) {
+      results.push_back(start_task(tasks, drop_surveyed_sets(primary, std::move(sets))));
+    }
+    for (const Future<bool>& result : results) {
+      const bool has_dropped = co_await result;
+      has_dropped_all &= has_dropped;
+    }
+  }
+  if (has_dropped_all) co_return survey_backoff_.reset();
+  next_poll_time_ =
+      std::min(next_poll_time_,
+               context_.scheduler.get_time() + survey_backoff_.get_next_delay(context_.scheduler));
+}
+
+Task<bool> SlotTableFollower::drop_surveyed_sets(NodeId primary, std::map<PgId, SlotTable> sets) {
+  SurveySlotsRequest request;
+  for (const PgId set : std::views::keys(sets)) request.pgs.push_back(set.get_replica_pg());
+  const Result<SurveySlotsRequest::Reply> surveys = co_await context_.messenger.call(
+      context_.get_destination(primary), request, {context_.options.peering_timeout});
+  if (!surveys) co_return false;
+  bool has_dropped_all = true;
+  for (const auto& [set, table] : sets) {
+    const auto survey = surveys->find(set.get_replica_pg());
+    const bool is_intact = survey != surveys->end() &&
+                           survey->second.table_version == table.version &&
+                           survey->second.intact_slots.contains(set.get_shard_slot());
+    has_dropped_all &= is_intact && service_.drop_released_set(set, table);
+  }
+  co_return has_dropped_all;
 }
 
 }  // namespace reckon

@@ -2,6 +2,7 @@
 
 #include "pg/peering/pg_table.h"
 #include "pg/shards/shard_service.h"
+#include "runtime/backoff.h"
 #include "runtime/on_demand_task.h"
 
 namespace reckon {
@@ -28,6 +29,10 @@ class SlotTableFollower {
   void mark_all_stale();
   Task<void> read_stale_tables();
   Task<bool> read_tables(const Waiters& batch);
+  void examine_set(PgId set, const SlotTable& table);
+  Task<void> drop_unserved_sets();
+  // Returns whether it has dropped all of `sets`, whose pgs have `primary`.
+  Task<bool> drop_surveyed_sets(NodeId primary, std::map<PgId, SlotTable> sets);
   Task<void> ask_member(NodeId node_id, PgId pg, uint64_t version, Callback<bool> on_found);
 
   PgContext& context_;
@@ -36,7 +41,11 @@ class SlotTableFollower {
   Waiters stale_pgs_;
   // By shard set, the last version of the leader's table that did not allow its drop.
   std::map<PgId, uint64_t> examined_versions_;
+  // The released sets that no request to this process has named, and the tables that release them.
+  std::map<PgId, SlotTable> unserved_sets_;
   MonotonicTime next_poll_time_;
+  Backoff survey_backoff_;
+  OnDemandTask surveyor_{context_.scheduler, [this] { return drop_unserved_sets(); }};
   OnDemandTask reader_{context_.scheduler, [this] { return read_stale_tables(); }};
 };
 

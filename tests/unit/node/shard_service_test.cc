@@ -127,7 +127,8 @@ TEST_F(ShardServiceTest, DropsASetThatALateWriteCreatesAgain) {
   EXPECT_EQ(count_shards(), 0);
 }
 
-TEST_F(ShardServiceTest, DropsAfterARestartOnlyOnATableFromTheLeader) {
+// ReleasedStore.* has the drop that follows the primary's reply.
+TEST_F(ShardServiceTest, DropsNothingAfterARestartWithoutTheLeaderAndThePrimary) {
   start_holder();
   ASSERT_TRUE(write_shard(make_shard(3)));
   machine_.crash();
@@ -139,8 +140,8 @@ TEST_F(ShardServiceTest, DropsAfterARestartOnlyOnATableFromTheLeader) {
   machine_.crash();
   slot_tables_[pg_] = {3, kProfile, std::vector(4, Slot{{{NodeId{1}, kOtherStoreId}}, true})};
   start_node_and_wait_for_lease();
-  simulation_.run_for(3s);
-  EXPECT_EQ(count_shards(), 0);
+  simulation_.run_for(3min);
+  EXPECT_EQ(count_shards(), 1);
 }
 
 TEST_F(ShardServiceTest, DropsTheSetsOfADeletedPoolButNotOfAnUnknownOne) {
