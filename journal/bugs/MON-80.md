@@ -8,9 +8,13 @@ pg have moved since, its coded objects are lost, also those from before the copy
 
 **Cause.** The old table calls the former holder verified, and the epoch jump raises its version. That permits the drop.
 
-**Open.** It needs a damaged majority of the monitors, which is outside the fault model. `monitor recover` restored all 60 objects from the
-same directories. Two fixes were rejected without an implementation. Refusing the option for coded pools would also refuse its documented use, an absent rack.
+**Fix.** A process that has served no request for a set drops it only once the pg's primary reports the slot intact at the table's version.
+That also keeps the set of a store that returns after its successor has failed. Asking before every drop would keep the set of a drained
+node for as long as its slot has a placeholder.
+
+**Open.** The objects read as `corrupt` until `monitor recover` lists their holders again. That needs a damaged majority of the monitors,
+which is outside the fault model. Two other fixes were rejected without an implementation. Refusing the option for coded pools would also refuse its documented use, an absent rack.
 Marking every slot incomplete at each epoch jump would make `node lost` wait for a verification that a blocked pg cannot run. The jump
 would have to record that the witnesses were waived.
 
-**Test.** `test_outdated_slot_table_deletes_no_shard`, an expected failure.
+**Tests.** `test_outdated_slot_table_deletes_no_shard` and `ReleasedStore.*`.

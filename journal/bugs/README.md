@@ -51,7 +51,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [MON-15](MON-15.md) | Fixed | A stale sector in the log stopped a monitor at each start |
 | [MON-16](MON-16.md) | Fixed | A witnessed cold start admitted a node of outdated monitors |
 | [MON-20](MON-20.md) | Fixed | A leftover monitor of 0.3 stopped finalized nodes |
-| [MON-80](MON-80.md) | Open | An outdated slot table deletes shards |
+| [MON-80](MON-80.md) | Partly fixed | An outdated slot table deletes shards |
 | [OPS-1](OPS-1.md) | Fixed | `node lost`, `replace`, `drain` and `remove` gave up the last intact copy |
 | [OPS-2](OPS-2.md) | Fixed | `monitor recover` omitted nodes and pools that arrived while the disks were full |
 | [OPS-3](OPS-3.md) | Fixed | `monitor recover` gave up quarantines and pending copies, and accepted a former disk |

@@ -5,6 +5,7 @@ RECKON_FAULT_SEEDS and RECKON_FAULT_ROUNDS lengthen the random test, as in test_
 
 import os
 import shutil
+import time
 
 import pytest
 
@@ -135,7 +136,6 @@ def test_node_lost_counts_no_garbage_of_old_disks(start_coding_cluster):
         assert b"--accept-data-loss" in result.stderr
 
 
-@mark_known_bug("MON-80")
 def test_outdated_slot_table_deletes_no_shard(start_coding_cluster):
     cluster = start_coding_cluster("--racks=12", node_count=12)
     create_coded_pool(cluster, pg_count=1)
@@ -157,8 +157,17 @@ def test_outdated_slot_table_deletes_no_shard(start_coding_cluster):
     cluster.wait_until_joined(cluster.monitors)
     cluster.start_daemons(cluster.nodes)
     cluster.wait_until_joined(cluster.nodes)
-    wait_until(lambda: count_shards(cluster, new_holders) == 0, "the release of the new holders")
-    result = cluster.run_cli("get", "default/clip-0", "-", "--timeout=60s", expected_exit_code=None)
-    with check_promise():
-        assert b"the object is corrupt" not in result.stderr
-    assert result.stdout == objects["clip-0"]
+    # A node reads its tables in its first second, and asks again after 1, 2 and 4 s.
+    time.sleep(10)
+    assert count_shards(cluster, new_holders) == len(new_holders) * len(objects)
+
+    cluster.kill_daemons(cluster.daemons)
+    cluster.wipe_directories(cluster.monitors[1:])
+    cluster.start_daemons(cluster.nodes)
+    cluster.run_cli("monitor", "recover", "--id=0", "--admin-config", cluster.config_path,
+                    "--dir", cluster.get_data_directory(cluster.monitors[0]),
+                    config_path=cluster.directory / "monitor.toml")
+    cluster.start_daemons(cluster.monitors)
+    for key, content in objects.items():
+        assert cluster.get_object(key) == content
+    wait_for_all_shards(cluster, objects)
