@@ -62,7 +62,7 @@ runs on a machine with a load average of 50 to 90, so only the bytes are reliabl
 | | Also no hedge for 2 s after a transfer pauses (not kept) | 18 s | 43.3 s | 3.22 | 33% |
 
 At 200%, hundreds of connections share each link, and the clients make ten handshakes for each read. No client can prevent that: a node must
-bound the replies that it sends at once, and other nodes must serve the chunks.
+bound the replies that it sends at once, or [other nodes must serve the chunks](hot-objects.md).
 
 ## On an idle machine
 
@@ -75,5 +75,5 @@ Commits 5010d98e and 405c2df alternated three times on 32 vCPUs. Each run had tw
 | The lowest 5 s from second 10 | 7,479, 7,465, 7,423 | 7,444, 7,492, 7,433 |
 | CPU seconds of both clusters and their clients | 384, 390, 396 | **516, 465, 471** |
 
-The slower start and the 21% more CPU time are unexplained. They include every change since 0.4; the nodes' sampling of their loops every 10 ms and the
-redirection of starting clients are candidates. The link carried the offered rate, so these runs did not test lasting congestion.
+The slower start came mostly from [additional handshakes](client-start.md#cold-clients-behind-a-full-link). The 21% more CPU time is unexplained. It includes every
+change since 0.4; the nodes' sampling of their loops every 10 ms is a candidate. The link carried the offered rate, so these runs did not test lasting congestion.

@@ -41,6 +41,19 @@ nodes, and a removed or isolated node costs at most 50 ms. `reckon key create` d
 | The ticket in a datagram under the access key | All traffic would lose forward secrecy. |
 | A file in which the clients of a machine save node addresses | A new machine has none, and a library should write no file unasked. |
 
+## Cold clients behind a full link
+
+1,200 cold clients offer 7,500 gets a second to a link that carries 10,000 packets. With the connection first, they got
+[20% fewer in their first 5 s](attempt-policy.md#on-an-idle-machine) than with release 0.4. The three versions alternated twice, at a load average of about 25.
+
+| Version | Gets a second in the first 5 s | Handshakes in 15 s |
+|---|---|---|
+| Release 0.4 | 5,774, 5,910 | 4,285, 4,022 |
+| The connection first | 2,083, 4,571 | 7,413, 6,921 |
+| The datagram first | 4,722, 5,519 | 5,004, 4,639 |
+
+So most of the loss came with the additional handshakes. Clients still hedge and repeat more than those of 0.4, and get 7 to 18% less; that was not examined.
+
 ## Cost
 
 A start takes one more round trip. Where UDP is blocked, or the monitors run release 0.4, it takes 200 ms longer.

@@ -32,18 +32,32 @@ read, and lost the reply that has its manifest and content together.
 
 ## Results
 
-1,000 independent clients read the segment for 10 s from 30 nodes. Each member has a link of 300 Mbit/s, so the three carry 56 reads a second; the other
-nodes' links are not limited. These are single runs on a machine with a load average of 40, in which only rates and bytes are reliable.
+Independent clients read the segment for 10 s, beside 1,000 other operations a second. Only the three members' links are limited. All runs shared a
+machine with a load average of 20 to 45, so rates and bytes are more reliable than latencies. The members' bytes include the fills.
 
-| Load | Version | Reads a second | Read p50 / p99, ms | Members' bytes per byte read | Failed | Write p99 of other keys, ms |
-|---|---|---|---|---|---|---|
-| 120% | Members only | 47 | 2,523 / 5,505 | 1.09 | 0 | 164 |
-| | Cache nodes | 65 | 3 / 164 | 0.03 | 0 | 6 |
-| 200% | Members only | 27 | 20,709 / 36,700 | 2.08 | 9 of 1,151 | 877 |
-| | Cache nodes | 109 | 4 / 532 | 0.17 | 0 | 16 |
+With 30 nodes, 1,000 clients and links of 300 Mbit/s, which together carry 56 reads a second; one run each:
 
-No read was hedged or repeated. In the last row, one member was also a cache node. The slowest reads are probably those before the detection, which share
-one link.
+| Load | Version | Reads a second | Read p50 / p99, ms | Members' bytes per byte read | Failed |
+|---|---|---|---|---|---|
+| 120% | Members only | 47 | 2,523 / 5,505 | 1.09 | 0 |
+| | Cache nodes, members among them | 65 | 3 / 164 | 0.03 | 0 |
+| 200% | Members only | 27 | 20,709 / 36,700 | 2.08 | 9 of 1,151 |
+| | Cache nodes, members among them | 109 | 4 / 532 | 0.17 | 0 |
+
+With 60 nodes, 2,000 clients and links of 1 Gbit/s, which carry 188; three runs each, and no failure:
+
+| Load | Members can be cache nodes | Reads a second | Read p99, ms | Members' bytes per byte read | Write p99 of other keys, ms |
+|---|---|---|---|---|---|
+| 120% | Yes | 223, 223, 221 | 66, 108, 188 | 0.11, 0.10, 0.10 | 12, 14, 29 |
+| | No (kept) | 226, 226, 221 | 25, 27, 32 | 0.03, 0.03, 0.03 | 3, 5, 5 |
+| 200% | Yes | 377, **158**, 373 | 463, **9,830**, 203 | 0.11, **0.53**, 0.12 | 16, 188, 9 |
+| | No (kept) | 380, 370, 375 | 39, 40, 37 | 0.02, 0.02, 0.02 | 3, 6, 4 |
+
+A member that was also a cache node sent 9% of all data, and the version checks waited behind it. The rows with "Yes" also had fewer cores and more competing
+load, so the exclusion is not their only difference.
+
+**The collapse in one run was not traced.** It had 4,905 hedges. Probably clients that were short of CPU time fell back to the members, whose full links then delayed
+the fills. Nothing limits such fallbacks but each client's window.
 
 ## What failed
 

@@ -54,4 +54,4 @@ A timeout of at least 250 ms after the cut-off gained nothing: the duplicate rep
 **Tests.** `CongestionTest.CutOffBeforeAShortQueueCausesNoCollapse`, `CutOffAtTwiceTheNormalLoad.*` and
 `AttemptWindowTest.ReturningOperationsKeepTheirRankByAge`. `ClientsThatAreCutOffForFiveSecondsHaveNoFailure` has the limit of 1.2.
 `BusyClientsThatAreCutOff*` is the expected failure: clients that share a core meet the SLO at 2,000 operations a second, and 117 calls fail after the cut-off.
-At 1,600 none does.
+At 1,600 none does. At 930d2b00 and a load average of 20 to 45, the script had 2 failures in 210,000 calls.

@@ -40,12 +40,16 @@ class CacheReadOperation final : public Operation {
 
  private:
   // All chunks of an object use one connection.
-  ReplicaSet get_targets(const RoutingMap& map, PgId /*pg*/) const override {
+  ReplicaSet get_targets(const RoutingMap& map, PgId pg) const override {
+    // The members' links must carry the version checks and the fills. A small cluster needs them
+    // all.
+    ReplicaSet members = map.get_replica_set(pg);
+    if (map.get_map()->get_nodes().size() < 4 * members.size()) members.clear();
     const uint64_t first_index = get_session().client_id % cache_node_count_;
     ReplicaSet nodes;
     for (const uint64_t index : {first_index, (first_index + 1) % cache_node_count_}) {
-      const std::optional<NodeId> node =
-          select_cache_node(*map.get_map(), get_location().key_hash, index, cache_node_count_);
+      const std::optional<NodeId> node = select_cache_node(*map.get_map(), get_location().key_hash,
+                                                           index, cache_node_count_, members);
       if (node && (nodes.empty() || nodes.front() != *node)) nodes.push_back(*node);
     }
     return nodes;
@@ -82,14 +86,17 @@ class CacheReadOperation final : public Operation {
 }  // namespace
 
 std::optional<NodeId> select_cache_node(const ClusterMap& map, uint64_t key_hash, uint32_t index,
-                                        uint32_t count) {
+                                        uint32_t count, const ReplicaSet& excluded_nodes) {
   const std::span<const NodeInfo> nodes = map.get_nodes();
   // The first replacement is a node that has no index yet.
   for (uint64_t step = 0; step <= nodes.size() && !nodes.empty(); ++step) {
     const uint64_t rank = step == 0 ? index : index + count + step - 1;
     const NodeId node =
         nodes[(key_hash % nodes.size() + rank * kCacheNodeStride) % nodes.size()].id;
-    if (map.is_eligible(node, Eligibility::UpAndIn)) return node;
+    if (map.is_eligible(node, Eligibility::UpAndIn) &&
+        std::ranges::count(excluded_nodes, node) == 0) {
+      return node;
+    }
   }
   return std::nullopt;
 }

@@ -111,6 +111,18 @@ TEST_P(HotObjectOfSize, EachCacheNodeFetchesItOnce) {
   EXPECT_EQ(count_events("client_cache_node_failed"), 0U);
 }
 
+TEST_P(HotObjectOfSize, NoMemberIsACacheNode) {
+  const auto request_counts = std::make_shared<std::array<int, 2>>();
+  cluster.get_network().add_frame_observer([this, request_counts](const SentFrame& sent) {
+    const auto request = decode_message<ReadRequest>(sent);
+    if (request && request->cached_version)
+      ++request_counts->at(is_member(*cluster.find_node(sent.destination)));
+  });
+  expect_viewers_read(put_data(GetParam()), 100);
+  EXPECT_GT((*request_counts)[false], 0);
+  EXPECT_EQ((*request_counts)[true], 0);
+}
+
 TEST_P(HotObjectOfSize, CacheNodesServeRanges) {
   const std::string data = put_data(GetParam());
   expect_viewers_read(data);
@@ -148,8 +160,9 @@ TEST_P(HotObjectOfSize, MembersServeAClientThatReachesNoCacheNode) {
 TEST_P(HotObjectOfSize, SurvivesTheFailureOfACacheNode) {
   const std::string data = put_data(GetParam());
   expect_viewers_read(data);
-  const NodeId node =
-      select_cache_node(*cluster.get_latest_map(), hash_object_name(kKey), 0, 6).value();
+  const NodeId node = select_cache_node(*cluster.get_latest_map(), hash_object_name(kKey), 0, 6,
+                                        cluster.get_replica_set(pg))
+                          .value();
   cluster.get_node(node).crash();
   expect_viewers_read(data, 100);
 }
