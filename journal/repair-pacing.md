@@ -57,6 +57,21 @@ The mean share of a node takes 2.27 s on its link, or 2.5 s beside the clients' 
 Preferring the faster source gained nothing, and was removed. **The targets were not balanced.** A weight correction that takes 5 of a node's 20 new pgs away also moves a quarter of its 150 old ones. It needs
 exceptions for single pgs in the map, or more pgs; the excess falls with the square root of their number.
 
+### Real processes
+
+Three alternating runs on a machine that was also compiling, so only the rows with slow links are reliable. The nodes are on tmpfs, behind `tbf` queues of 50 ms, with 16 KiB objects and the `video` mix.
+Latencies are those of the whole run.
+
+| Setup | Version | Half, s | 90%, s | Last, s | Read p99, ms | Longest write, ms |
+|---|---|---|---|---|---|---|
+| 3 of 30 nodes lost, 30 Mbit/s, 750 ops/s; 295 MiB, least time 3.5 s | 77e3505f | 5.6, 5.5, 5.7 | 6.6, 6.4, 7.2 | 7.4, 7.6, 7.6 | 82, 89, 85 | 632, 597, 587 |
+| | c3d152a1 | 4.5, 4.7, 5.3 | 6.9, 7.2, 7.2 | 8.0, 8.9, 8.9 | 67, 71, 71 | 490, 358, 307 |
+| 1 of 4 nodes lost, 20 Gbit/s, 6,000 ops/s; 780 MiB | 77e3505f | 3.3, 11.4, 3.6 | | 3.9, 13.1, 3.9 | 3, 12, 2 | 347, 353, 311 |
+| | c3d152a1 | 3.7, 4.7, 3.6 | | 4.0, 4.7, 3.9 | 3, 6, 4 | 341, 303, 351 |
+
+On slow links the pacer delays clients less, and **the last node finishes 8 to 17% later than before,** at 2.3 to 2.5 times the least time. On fast links a repair this short ends while the window is still growing,
+which takes 5 s. The gain for a long repair is unmeasured.
+
 ## Marking a rack out
 
 A rack that is down is marked out after three times `out_timeout`, in one epoch, if the nodes that remain would stay under 80% full. A new leader has no report from the absent nodes, so it scales the
