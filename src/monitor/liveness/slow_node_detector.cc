@@ -18,6 +18,9 @@ constexpr double kSpreadFactor = 6;
 // Load stalls the nodes that share cores too, and they all approach saturation together. So a slow
 // node must also have this multiple of the typical node's stalls.
 constexpr double kMinStallRatio = 4;
+// The margin grows to this multiple as the slow nodes approach `max_percent`, so that brief bursts
+// of steal on many machines do not fill the limit.
+constexpr double kMarginFactorAtLimit = 1.6;
 // The shares at which the pressure starts to rise, and reaches 1: the upper quartile of the healthy
 // nodes' stalls, which rises earlier than their median, and the median of the busy shares.
 constexpr std::pair<double, double> kStalledPressureRange{4, 9};
@@ -122,6 +125,14 @@ void SlowNodeDetector::update_statistics(Duration elapsed, const ClusterMap& map
     busy_percents.push_back(node.cpu->busy_percent);
     active_count += node.cpu->has_traffic;
   }
+  size_t slow_count = 0;
+  down_count_ = 0;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const NodeLiveness liveness = map.get_liveness(node.id);
+    slow_count += liveness.is_in && liveness.is_slow;
+    down_count_ += liveness.is_in && !liveness.is_up;
+  }
+  used_limit_share_ = std::min(1.0, static_cast<double>(slow_count) / get_max_count(0));
   if (stalled_percents.empty()) return;
   std::ranges::sort(stalled_percents);
   median_ = {.stalled_percent = std::min(compute_lower_median(stalled_percents), 99U),
@@ -145,7 +156,8 @@ double SlowNodeDetector::get_margin() const {
 double SlowNodeDetector::get_stall_margin() const {
   const double typical_percent =
       std::max<double>(median_.stalled_percent, typical_stalled_percent_);
-  return std::max(get_margin(), (kMinStallRatio - 1) * typical_percent);
+  return std::max(get_margin() * std::lerp(1.0, kMarginFactorAtLimit, used_limit_share_),
+                  (kMinStallRatio - 1) * typical_percent);
 }
 
 double SlowNodeDetector::get_peak_pressure() const {
@@ -252,9 +264,11 @@ bool SlowNodeDetector::can_add_node(const ClusterMap& map, SlowReasons slow_node
                   [](const auto& entry) { return entry.second == SlowReason::CpuStalls; });
   }
   slow_nodes[id] = reason;
-  const size_t max_count = is_reported
-                               ? std::max<size_t>(1, states_.size() * kMaxReportedPercent / 100)
-                               : get_max_count(get_peak_pressure());
+  // The other nodes already have the load of those that are down, and peer their pgs.
+  const size_t stall_limit = get_max_count(get_peak_pressure());
+  const size_t max_count =
+      std::max<size_t>(1, is_reported ? states_.size() * kMaxReportedPercent / 100
+                                      : stall_limit - std::min(stall_limit, down_count_));
   return slow_nodes.size() <= max_count && can_avoid_nodes(map, slow_nodes);
 }
 

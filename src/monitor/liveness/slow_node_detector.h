@@ -52,7 +52,8 @@ class SlowNodeDetector {
                          const std::map<NodeId, Evidence>& evidence);
   // Returns by how many points a node's stalled share must exceed the median to be slow.
   double get_margin() const;
-  // As get_margin(), but it also grows with the stalls that load causes on every node.
+  // As get_margin(), but it also grows with the stalls that load causes on every node, and with the
+  // number of slow nodes.
   double get_stall_margin() const;
   // Returns 0 while the healthy nodes have spare CPU time, and at least 1 when they have none.
   // `stalled_percent` is the upper quartile of their stalls.
@@ -87,6 +88,10 @@ class SlowNodeDetector {
   // The upper quartile of the nodes within get_stall_margin(), and its moving mean.
   double upper_stalled_percent_ = 0;
   double mean_upper_stalled_percent_ = 0;
+  // The number of slow nodes over its limit without pressure, up to 1.
+  double used_limit_share_ = 0;
+  // Of the nodes that are in.
+  size_t down_count_ = 0;
   Duration duration_since_surplus_return_{};
   // A decaying maximum of the median of CpuReport::stalled_percent less its lower quartile. Slow
   // nodes do not affect it, so it measures the noise of the reports.
