@@ -114,6 +114,26 @@ def test_lost_holders_return_with_the_last_shards(start_coding_cluster):
     assert cluster.wait_until_healthy()["pgs"]["min_spare_shard_count"] == 3
 
 
+def test_remounted_disks_end_the_report_of_a_loss(start_coding_cluster):
+    cluster = start_coding_cluster("--racks=7", "--set=node.decoded_cache_size=0B", node_count=7)
+    create_coded_pool(cluster, pg_count=1)
+    objects = put_coded_objects(cluster, 4)
+    members = cluster.locate_replicas("clip-0")
+    nodes = [node for node in cluster.nodes if node not in members]
+    save_directories(cluster, nodes)
+    cluster.kill_daemons(nodes)
+    cluster.wipe_directories(nodes)
+    cluster.start_daemons(nodes)
+    wait_until(lambda: all(key.encode() in cluster.run_cli("scrub", "status").stdout
+                           for key in objects), "the report of every object")
+
+    cluster.kill_daemons(nodes)
+    restore_directories(cluster, nodes)
+    cluster.start_daemons(nodes)
+    cluster.wait_until_healthy()
+    assert {key: cluster.get_object(key) for key in objects} == objects
+
+
 @mark_known_bug("OPS-80")
 def test_node_lost_counts_no_garbage_of_old_disks(start_coding_cluster):
     cluster = start_coding_cluster("--racks=7", node_count=7)
