@@ -13,6 +13,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [assignment-tracking](assignment-tracking.md) | A node places a pg again only if it is a member, or a known member has failed | 0.12 ms per epoch of a flap instead of 14 ms, at 600 nodes |
 | [map-deltas](map-deltas.md) | Merge deltas from the epoch of each node's last change | Any epoch gets a delta; a rack's has 64 bytes |
 | [zones](zones.md) | One selector for replicas and shard slots, across zones | Rack placement is unchanged; the loss of a zone stalled 240 nodes for 2.5 s |
+| [domain-conversion](domain-conversion.md) | A pool changes its failure domain in 16 steps | Replicated pools convert online |
 | [pg-split](pg-split.md) | A store refuses a pg whose parent or child it has | Model-checked, not built; freezing the parents was neither sufficient nor necessary |
 
 ## Replication, peering and recovery
@@ -32,7 +33,10 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [cluster-time](cluster-time.md) | Requests expire by a logical clock | At-most-once execution reads no wall clock |
 | [handover](handover.md) | A planned change skips the slow member, and busy pgs peer at once | A write that meets it waits 20 to 30 ms |
 | [versions-and-positions](versions-and-positions.md) | Versions have their own type, and write ordering its own stage | A record can be rewritten without changing its version |
-| [shard-protocol](shard-protocol.md) | Shards for each record, with a slot table for each pg | Model-checked, with eight corrections; not built |
+| [shard-protocol](shard-protocol.md) | Shards for each record, with a slot table for each pg | Model-checked, with eight corrections, before it was built |
+| [slot-tables](slot-tables.md) | Slot tables stay outside the map, and the leader announces changes | 32,768 pgs get their tables in 3.4 s |
+| [repair-pacing](repair-pacing.md) | Repair and encoding are paced by latency; a dead rack is marked out | A rack repair takes 2.3 to 3.1 times its least time |
+| [pg-reset](pg-reset.md) | A lost pg reopens above its old versions | Model-checked; refused for coded pools |
 
 ## Reads
 
@@ -41,6 +45,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [read-paths](read-paths.md) | Any replica reads under a lease | 424,000 gets/s of a hot key, against 353,000 with confirmation and 158,000 from the primary |
 | [reads-during-peering](reads-during-peering.md) | A member that stays in the replica set keeps serving reads | Read p99 of a rack flap falls from 909 to 130 ms, with one other change |
 | [hot-keys](hot-keys.md) | Clients wait by the reported link delay, and prefer the shorter queue | Simulated failures near capacity fall from thousands to between 9 and 36 |
+| [hot-objects](hot-objects.md) | Members check the version, and cache nodes serve the data | A hot object is not bound by the links of its members |
 | [object-cache](object-cache.md) | Each node caches small objects by key | About 700,000 cached gets/s instead of 386,000 to 445,000, for up to 128 MiB a node |
 | [listing](listing.md) | The client assigns pgs to members, and nodes cache ranges of deleted keys | 2.4 to 4 ms a page with 10,000 or a million objects |
 | [coded-reads](coded-reads.md) | Shards for each record, not packed stripes | A coded get costs 3.5 times the CPU of a replicated one |
@@ -74,6 +79,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [node-lifecycle](node-lifecycle.md) | Listen after the first heartbeat, and exit once no pg record names the process | Rolling restarts failed no request, with stalls of 29 to 145 ms |
 | [server-identity](server-identity.md) | The handshake names the expected server, and a host has one rack | R acknowledgements come from R servers |
 | [slow-nodes](slow-nodes.md) | A slow node leaves the replica sets and stays a holder | Write p99 with a slow tenth falls from 5 times the healthy one to 1.05; no gain near saturation |
+| [zone-failure](zone-failure.md) | A silent zone is marked down in one epoch | No operation fails at full size |
 
 ## Overload and fairness
 
@@ -114,7 +120,9 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [full-disk](full-disk.md) | A reserve file, and start-up and peering that need no free block | A node on a full disk starts and serves reads |
 | [location-table](location-table.md) | A table from key hash to record, saved as index rows | At 26 million objects, an uncached get takes 16 us instead of 111, and one read |
 | [sequential-scrub](sequential-scrub.md) | Read segments in order | About 18 times as fast for small objects, in one run |
-| [shard-rows](shard-rows.md) | One index row for each shard | The store can hold shards; nothing writes them yet |
+| [shard-rows](shard-rows.md) | One index row for each shard | The store holds shards in the same log and index as replicas |
+| [segment-reuse](segment-reuse.md) | Removed segments become new ones, without zero fill | A lone small put writes half the log bytes |
+| [cold-compaction](cold-compaction.md) | Garbage that has stopped growing is compacted | Cold data takes 1.1 times its live bytes |
 
 ## Corruption and disk faults
 
@@ -150,6 +158,8 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [huge-page-buffers](huge-page-buffers.md) | Huge pages for direct I/O | About 70% more 1 MiB puts in bursts; appends reach 90% of fio's rate |
 | [process-footprint](process-footprint.md) | Group initializers, link statically, and release freed memory in the background | An idle node among 1,000 takes 19.4 MiB instead of 30 |
 | [io-threads](io-threads.md) | I/O threads, and no copy into the log | Loop time is halved, and CPU time barely changes |
+| [round-trips](round-trips.md) | One reply for a large object, and chunks beside their marker | About half the round trips on a new connection |
+| [peer-datagrams](peer-datagrams.md) | Occasional appends and notices are datagrams | 9.2 packets for a put instead of 10.7 |
 | [early-performance](early-performance.md) | Figures of releases 0.1 to 0.3 on one machine | Replaced by the manual |
 | [early-scale](early-scale.md) | The same, with up to 1,000 nodes | Replaced by the manual |
 | [early-many-machines](early-many-machines.md) | The same, on separate machines | Replaced by the manual |
@@ -175,6 +185,8 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [abandoned-requests](abandoned-requests.md) | Commit on the version read before the connection was checked | An abandoned write cannot replace a later one |
 | [private-objects](private-objects.md) | Store a part's privacy in its manifest | A multipart copy of a private object stays private |
 | [slow-downloads](slow-downloads.md) | A download's memory follows its client's rate | 10,000 slow downloads fit in the default limit |
+| [s3-cpu-cost](s3-cpu-cost.md) | MD5 in vector lanes, and bodies received in place | 0.61 times the CPU time for a put, and 0.71 for a get |
+| [s3-bucket-policies](s3-bucket-policies.md) | A policy is a set of grants to anybody | Anonymous downloads without listing, and by prefix |
 
 ## Code and formats
 

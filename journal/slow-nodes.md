@@ -76,6 +76,10 @@ and meanwhile a machine with 49 to 68% could not be marked.
 | Limit the rate of marking | Not built. A moving set of slow nodes needs a tenth of the nodes within a second. |
 | Take the pressure from the upper quartile of the healthy nodes, without delay (kept) | [Two fifths fewer markings](where-the-time-goes.md#does-a-limit-that-follows-the-upper-quartile-stop-the-marking-in-bursts). Surplus nodes return faster in a large cluster, and are chosen by their stalls when they had load. |
 
+The next machines were faster, and showed the opposite case. The median stayed at 0 to 2%, so there was no pressure, and bursts of steal with 17 to 30% stalls filled the limit and
+then replaced each other: up to 263 markings in 45 s. The margin now grows from 20 to 32 points as the limit fills, and nodes that are down count toward the limit.
+The simulated fixed and moving sets above keep their write p99 of 8 and 24 ms.
+
 ## Costs
 
 A repaired disk returns after 30 s instead of 2 to 5 s. A disk with only a bandwidth limit still returns and slows the writes again, at doubling

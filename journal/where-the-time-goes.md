@@ -173,4 +173,31 @@ Both therefore ran on 45 storage and 30 client machines first, once each, at com
 
 ### What do the changes gain at full size?
 
-Open. The required figures are defined on setup F, where the tunnel costs five times as much for each operation as at a tenth of the size.
+The required figures are defined on setup F, where the tunnel costs five times as much for each operation as at a tenth of the size.
+[The manual](../docs/many-machines.md#results) has the latencies of commit 476eca68 and of 0.4. On the same machines, the 4 KiB probe had a p99 of 88 ms at 1,100,000 exchanges a
+second, the equivalent of 800,000 operations. The 667 kB probe left 1.1% unanswered at 20,000. The limits above are still 2 and 2.25 times those rates.
+
+| Run | Nodes | Other | Steal | Idle, disk busy | Idle | Read / put in the node, ms | Read p99 of the median / 90% / last client machine, ms | Marked slow / down |
+|---|---|---|---|---|---|---|---|---|
+| `video`, 476eca68 | 24% | 32% | 8% | 6% | 30% | 2.3 / 22 | 36 / 119 / 3,047 | 180 / 0 |
+| | 23% | 33% | 9% | 7% | 29% | 37 / 44 | 1,704 / 1,933 / 3,047 | 139 / 0 |
+| | 23% | 34% | 8% | 7% | 27% | 4.2 / 32 | 52 / 118 / 9,962 | 263 / 1 |
+| `video`, 0.4 | 24% | 34% | 11% | 7% | 25% | 2.3 / 30 | 39 / 106 / 1,704 | 0 / 4 |
+| | 24% | 34% | 10% | 6% | 26% | 3.3 / 33 | 36 / 103 / 1,589 | 0 / 4 |
+| | 24% | 34% | 9% | 7% | 26% | 1.9 / 26 | 33 / 92 / 1,311 | 0 / 5 |
+| `video-real`, 476eca68 | 8% | 18% | 10% | 3% | 61% | 1.2 / 30 | 117 / 266 / 17,039 | 28 / 0 |
+| | 9% | 18% | 11% | 4% | 57% | 1.3 / 31 | 120 / 203 / 17,302 | 47 / 0 |
+| | 8% | 18% | 12% | 3% | 58% | 1.3 / 34 | 130 / 356 / 9,830 | 53 / 0 |
+| `video-real`, 0.4 | 7% | 18% | 10% | 3% | 62% | 1.1 / 27 | 166 / 410 / 2,916 | 0 / 1 |
+| | 7% | 18% | 10% | 3% | 61% | 1.2 / 40 | 186 / 598 / 7,078 | 0 / 1 |
+| | 7% | 19% | 11% | 3% | 60% | 1.3 / 51 | 197 / 500 / 7,733 | 0 / 0 |
+
+- **The last client machines are saturated.** They lose 2.1 to 2.7 of their four cores, and one of 100 is enough to set the overall p99. No change to the servers helps them.
+- **With real sizes, such a machine collapsed.** It could receive about 90 of the 100 MB/s that it needed. It completed 100 to 146 of 200 operations a second, against 181 to 197
+  with 0.4, and retransmitted five times as much. The median machine gained a third from [fewer round trips](round-trips.md).
+- **A slow leader stalls every read.** In the second `video` run, its machine lost 2.0 to 2.8 cores for 8 s, and reads waited 2 s, probably for their leases. A leader does not yield to a faster monitor.
+- **The slow flag still churned,** now without saturation: the median node had 0 to 2% stalls, and bursts of 17 to 30% filled the limit. The runs had 240 to 360 epochs, against 110.
+  [The threshold now rises with the count](slow-nodes.md#bursts).
+- **The nodes' CPU time has not fallen,** although they log 8.6 MB a second on each machine instead of 15.6.
+- **Sends** are 1.56 for a `video-real` operation, against 1.82. A client makes only about 20 operations in such a run, so its start counts for about 0.2 of both.
+- **A zone failure** marked 62 nodes slow in its first 3 s, each a further change of members. Nodes that are down now count toward that limit.
