@@ -39,7 +39,9 @@ void add_arbitrary_fragment(FuzzedDataProvider& input, Reassembler& reassembler)
   if (!message) return;
   RECKON_ASSERT(message->size() <= kMaxMessageSize);
   const std::optional<Frame> frame = parse_message(*message);
-  RECKON_ASSERT(!frame || frame->kind != FrameKind::Notice);
+  if (!frame) return;
+  RECKON_ASSERT(frame->kind <= FrameKind::Notice);
+  RECKON_ASSERT(frame->kind == static_cast<FrameKind>(message->view().front()));
 }
 
 }  // namespace

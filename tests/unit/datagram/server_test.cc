@@ -93,6 +93,32 @@ TEST_F(DatagramExchange, RequestForAnotherNodeIsRefused) {
   EXPECT_EQ(execution_count, 0);
 }
 
+TEST_F(DatagramExchange, ClientCannotSendANotice) {
+  client.send_notice(target, build_frame(FrameKind::Notice, PingRequest::kType, 0, PingRequest{}));
+  simulation.run_for(100ms);
+  EXPECT_EQ(execution_count, 0);
+  EXPECT_EQ(call_server(), "reply");
+}
+
+TEST_F(DatagramExchange, ClientTakesNoNoticeForAReply) {
+  DatagramHost& host = server_machine.get_process().get_transport().get_datagram_host();
+  for (const FrameKind kind : {FrameKind::Reply, FrameKind::Notice}) {
+    host.set_receiver([this, &host, kind](const UdpEndpoint& source, std::string_view datagram) {
+      const Fragment request = parse_fragment(datagram).value();
+      const TicketSecret secret =
+          derive_ticket_secret(*host.find_ticket_key(request.request.ticket_key_id),
+                               request.request.ticket_id, *key, source.ip);
+      SealedMessage reply =
+          seal_message(secret, build_reply_header(request.common.request_id, {.node_id = 1}),
+                       build_frame(kind, PingRequest::kType, 0, PingRequest::Reply{}),
+                       kMinDatagramSizeLimit)
+              .value();
+      host.send_datagrams(source, std::move(reply.datagrams), reply.datagram_size);
+    });
+    EXPECT_EQ(call_server(), kind == FrameKind::Reply ? "reply" : "refusal");
+  }
+}
+
 TEST_F(DatagramExchange, TicketCannotRenewItself) {
   EXPECT_EQ(call_server<TicketRequest>(), "refusal");
 }
