@@ -53,3 +53,7 @@ which 12 are the io_uring workers' waits for the data, the inode and the flush. 
 In three alternating runs, ed33e2f6 made 56,000 to 60,000 saturated puts a second, against 72,000 to 82,000 for release 0.4. A second comparison, of 10580c05 on another guest
 and without gets before the puts, found no difference, and its profiles differ by about 5%. The first commit sent [commit notices early](peer-datagrams.md#failed-immediate-commit-notices).
 Whether that was the cause is unknown.
+
+Reuse was also meant to show whether this disk throttles only new blocks. It did not decide that. Saturating overwrites of 300 objects of 1 MiB
+reused only 11 to 32% of the removed segments, presumably because a store at its space limit has no room for spares. They ran at 166 to 318 a second in three runs
+of 5 s, and the new objects that followed at 134 to 1,052. Release 0.4 did not run beside them.
