@@ -87,7 +87,8 @@ repairs four pgs at a time, those with the fewest spare slots first.
 ## Holders and readers
 
 A store deletes a shard set if `can_drop_shard_set()` holds for a table that the current leader has just sent it, and no request for
-the set has named a later one (`DROP_FENCE`). The test and the deletion are one step. It also deletes the sets of a pool that the map
+the set has named a later one (`DROP_FENCE`). The test and the deletion are one step. If this process has served no request for the set, the pg's
+primary must also report the slot intact at that table version ([MON-80](bugs/MON-80.md)). It also deletes the sets of a pool that the map
 shows as deleted, but never because a pool is absent. It serves shards without a lease.
 
 The member that receives a get reads the locator, and fetches through `ShardReadPlanner` and `ShardDecoder` (`HASH_IN_READ`).

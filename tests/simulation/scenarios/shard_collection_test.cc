@@ -84,6 +84,18 @@ TEST_F(ShardCollection, MissingRowOfThePrimaryErasesNoListedShard) {
   a.get_faulty_store()->clear_wrong_row(pg, make_object_key("key"));
 }
 
+TEST_F(ShardCollection, ShardAboveTheWatermarkIsCollectedOnceTheWatermarkCoversIt) {
+  const ShardId id{.version = 2, .content_hash = 1};
+  ShardStore& shards = outer_holder.get_store()->get_shards();
+  cluster.wait_for(shards.write_placeholder(pg.get_shard_set(outer_slot), id, /*key_hash=*/0));
+  cluster.run_for(2 * kCheckInterval);
+  EXPECT_EQ(count_events("pg_slots_listed"), 1);
+  EXPECT_EQ(count_shards(), 1);
+  // Version 2 is replaced before any listing can find its key.
+  for (const char* value : {"first", "second", "third"}) put_value(a, "key", value);
+  wait_until([&] { return count_shards() == 0; });
+}
+
 TEST_F(ShardCollection, MemberConfirmsOnlyCommittedVersionsThatNoRowNeeds) {
   const ShardId replaced = put_coded_value("key");
   const ShardId coded = put_coded_value("key", kValue + " later");
