@@ -61,20 +61,26 @@ def reflect_packets(device: int, delay_s: float) -> None:
             os.write(device, queue.popleft()[1])
 
 
-def start_delayed_network(mtu: int, round_trip_s: float) -> None:
+def open_tun_device(name: str, ip: str, mtu: int) -> int:
     device = os.open("/dev/net/tun", os.O_RDWR)
-    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", DEVICE.encode(), IFF_TUN_NO_PI))
+    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", name.encode(), IFF_TUN_NO_PI))
+    run_command("ip", "address", "add", f"{ip}/24", "dev", name)
+    run_command("ip", "link", "set", name, "up", "mtu", mtu, "txqueuelen", 10_000)
+    return device
+
+
+def start_delayed_network(mtu: int, round_trip_s: float) -> None:
     run_command("ip", "link", "set", "lo", "up")
-    run_command("ip", "address", "add", f"{LOCAL_IP}/24", "dev", DEVICE)
-    run_command("ip", "link", "set", DEVICE, "up", "mtu", mtu, "txqueuelen", 10_000)
+    device = open_tun_device(DEVICE, LOCAL_IP, mtu)
     multiprocessing.get_context("fork").Process(
         target=reflect_packets, args=(device, round_trip_s / 2), daemon=True).start()
 
 
 class DelayedCluster(Reckon):
-    def __init__(self, program: Path, node_count: int) -> None:
+    def __init__(self, program: Path, node_count: int, advertised_ip: str = REFLECTED_IP) -> None:
         super().__init__(program=program)
         self.node_count = node_count
+        self.advertised_ip = advertised_ip
         self.node_pids: list[int] = []
 
     def start_daemon(self, role: str, daemon_id: int, port: int, *arguments: object) -> int:
@@ -84,12 +90,12 @@ class DelayedCluster(Reckon):
             "--listen", f"{LOCAL_IP}:{port}", *arguments, stderr=subprocess.DEVNULL)).pid
 
     def start_cluster(self) -> None:
-        self.run_launcher("init", "--monitor", f"{REFLECTED_IP}:{MONITOR_PORT}")
+        self.run_launcher("init", "--monitor", f"{self.advertised_ip}:{MONITOR_PORT}")
         self.start_daemon("monitor", 0, MONITOR_PORT)
         for node_id in range(self.node_count):
             port = MONITOR_PORT + 1 + node_id
             self.node_pids.append(self.start_daemon(
-                "node", node_id, port, "--advertise", f"{REFLECTED_IP}:{port}",
+                "node", node_id, port, "--advertise", f"{self.advertised_ip}:{port}",
                 "--rack", f"rack{node_id % 3}", "--host", f"host{node_id}"))
         wait_until(lambda: self.query_json("status").get("nodes", {}).get("up") == self.node_count,
                    "every node is up")

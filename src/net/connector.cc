@@ -71,6 +71,7 @@ void Connector::finish_attempt(AttemptIterator attempt) {
   if (finished.endpoint_index > 0) {
     resolver_.prefer_endpoint(address_, endpoints_[finished.endpoint_index]);
   }
+  enlarge_receive_window_unless_queued(finished.socket);
   report_result(std::move(finished.socket));
 }
 

@@ -23,6 +23,9 @@ constexpr int kListenBacklog = 4096;
 // partition gives TCP a round-trip sample of seconds, and so a timeout of 15 s or more.
 constexpr Duration kMaxAcknowledgementDelay = 1s;
 constexpr int kInitialReceiveWindowSize = kMiB;
+// A longer handshake may have waited in a queue, which large windows would lengthen until clients
+// hedge their reads. See journal/round-trips.md.
+constexpr Duration kMaxUnqueuedRoundTripTime = 50ms;
 
 bool set_option(const FileDescriptor& socket, int level, int name, int value) {
   return ::setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
@@ -78,7 +81,7 @@ Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_
       set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds) &&
       set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds) &&
       set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1) &&
-      set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1) && enlarge_receive_window(socket)) {
+      set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1)) {
     return socket;
   }
   return make_socket_error(errno);
@@ -86,7 +89,8 @@ Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_
 
 Result<FileDescriptor> listen_on_endpoint(Endpoint endpoint, Duration dead_peer_timeout) {
   Result<FileDescriptor> socket = open_socket(endpoint, dead_peer_timeout);
-  if (socket && (::bind(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 ||
+  if (socket && (!enlarge_receive_window(*socket) ||
+                 ::bind(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 ||
                  ::listen(socket->get(), kListenBacklog) != 0 || !delay_acknowledgements(*socket) ||
                  !limit_syn_ack_retransmissions(*socket))) {
     return make_socket_error(errno);
@@ -193,6 +197,13 @@ Result<void> get_connect_result(const FileDescriptor& socket) {
   Endpoint peer;
   if (::getpeername(socket.get(), peer.get_sockaddr(), &peer.size) == 0) return {};
   return make_socket_error(ETIMEDOUT);
+}
+
+void enlarge_receive_window_unless_queued(const FileDescriptor& socket) {
+  const tcp_info info = get_tcp_info(socket);
+  if (info.tcpi_total_retrans == 0 && info.tcpi_rtt * 1us <= kMaxUnqueuedRoundTripTime) {
+    enlarge_receive_window(socket);
+  }
 }
 
 bool is_connecting(const FileDescriptor& socket) {

@@ -39,6 +39,8 @@ Result<FileDescriptor> listen_on_free_loopback_port(Duration dead_peer_timeout);
 Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout);
 // Reports a timeout if the attempt has not ended.
 Result<void> get_connect_result(const FileDescriptor& socket);
+// For a socket that has just connected. Keeps the default window after a slow or repeated SYN.
+void enlarge_receive_window_unless_queued(const FileDescriptor& socket);
 // Returns whether a SYN is unanswered.
 bool is_connecting(const FileDescriptor& socket);
 // Returns whether data is unacknowledged after the retransmission timeout, or after 1 s if that is

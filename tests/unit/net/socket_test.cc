@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include <thread>
+#include <utility>
 
 namespace reckon::net {
 namespace {
@@ -36,6 +37,30 @@ TEST(Socket, ShowsPacketLossBeforeAnInflatedRetransmissionTimeout) {
   constexpr Duration kReplyWait = 1200ms;
   std::this_thread::sleep_for(kReplyWait);
   EXPECT_TRUE(is_losing_packets(socket, kReplyWait));
+}
+
+int get_receive_buffer_size(const FileDescriptor& socket) {
+  int size_bytes = 0;
+  socklen_t option_size = sizeof size_bytes;
+  EXPECT_EQ(::getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &size_bytes, &option_size), 0);
+  return size_bytes;
+}
+
+TEST(Socket, EnlargesTheReceiveWindowOnlyAfterAFastHandshake) {
+  const FileDescriptor listener = listen_on_free_loopback_port(60s).value();
+  const Endpoint endpoint =
+      resolve_address(get_local_address(listener), ResolveMode::NumericOnly)->front();
+  for (const bool is_syn_lost : {false, true}) {
+    set_incoming_loss(listener, is_syn_lost);
+    const FileDescriptor socket = open_connecting_socket(endpoint, 60s).value();
+    std::this_thread::sleep_for(100ms);
+    set_incoming_loss(listener, false);
+    pollfd entry{.fd = socket.get(), .events = POLLOUT};
+    ASSERT_EQ(::poll(&entry, 1, 60'000), 1);
+    ASSERT_TRUE(get_connect_result(socket));
+    enlarge_receive_window_unless_queued(socket);
+    EXPECT_EQ(std::cmp_less(get_receive_buffer_size(socket), kMiB), is_syn_lost);
+  }
 }
 
 }  // namespace
