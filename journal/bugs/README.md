@@ -179,6 +179,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [STORE-34](STORE-34.md) | Fixed | A failed removal of the quarantine was never repeated |
 | [STORE-40](STORE-40.md) | Open | An irreparable object keeps the garbage of its segment |
 | [STORE-41](STORE-41.md) | Open | On a small btrfs disk, a fast fill uses up the reserve |
+| [STORE-50](STORE-50.md) | Open | `node extract` reports a loss after the crash of a busy node |
 | [SVC-1](SVC-1.md) | Partly fixed | P9 is missed when several faults coincide |
 | [SVC-2](SVC-2.md) | Fixed | A recurring one-way partition makes puts time out |
 | [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |

@@ -2,6 +2,7 @@
 #include "store/log/segment_table.h"
 #include "store/log_extractor.h"
 #include "store/store_files.h"
+#include "unit/known_bug.h"
 #include "unit/store/disk_store_harness.h"
 #include "unit/store/faulty_rocksdb_files.h"
 #include "unit/store/simulated_store_test.h"
@@ -55,10 +56,21 @@ TEST_F(RelocationTest, LongLivedObjectsAreCopiedAboutOnce) {
   expect_objects(kept);
 }
 
+TEST_F(RelocationTest, ExtractionReportsNoGapAfterTheCrashOfABusyStore) {
+  ASSERT_TRUE(restart_store());
+  const std::vector<StoredObject> kept = put_short_lived_objects(*this, 400);
+  machine.crash(CrashMode::Kill);
+  LogExtractor extractor(kTestPg.pool);
+  const std::set<LogPosition> gaps =
+      extractor.add_log(machine.start_process().get_file_system()).value();
+  for (const StoredObject& object : kept) EXPECT_TRUE(extractor.read_object(object.key));
+  expect_known_bug("STORE-50", [&] { EXPECT_THAT(gaps, testing::IsEmpty()); });
+}
+
 TEST_F(RelocationTest, ExtractionTellsCompactedSegmentsFromDeletedAndTruncatedOnes) {
   ASSERT_TRUE(restart_store());
   const std::vector<StoredObject> kept = put_short_lived_objects(*this, 400);
-  // Only an idle log marks its end in a reused file.
+  // Only an idle log marks its end in a reused file (STORE-50).
   run_for(2 * options.summary_delay);
   machine.crash(CrashMode::Kill);
   machine.start_process();
