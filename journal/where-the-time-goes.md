@@ -201,3 +201,7 @@ second, the equivalent of 800,000 operations. The 667 kB probe left 1.1% unanswe
 - **The nodes' CPU time has not fallen,** although they log 8.6 MB a second on each machine instead of 15.6.
 - **Sends** are 1.56 for a `video-real` operation, against 1.82. A client makes only about 20 operations in such a run, so its start counts for about 0.2 of both.
 - **A zone failure** marked 62 nodes slow in its first 3 s, each a further change of members. Nodes that are down now count toward that limit.
+
+### Do the two corrections hold at full size?
+
+Open. The collapse needs a client machine that loses over half of its CPU time, and only setup F has had one in every run.
