@@ -124,7 +124,7 @@ bool Messenger::can_send_datagram(const Destination& destination, const Destinat
 
 bool Messenger::try_send_datagram(NodeId node_id, const Frame& request) {
   return datagram_sender_->try_send_request(
-      node_id, request, [this, request](const Result<Bytes>& body) mutable {
+      node_id, request, [this, request = Frame(request)](const Result<Bytes>& body) mutable {
         const auto call = pending_calls_.find(request.call_id);
         if (call == pending_calls_.end()) return;
         if (!needs_connection(body)) return finish_call(request.call_id, body);
