@@ -17,7 +17,7 @@ tmpfs, and setup F's MTU of 60,000. Most connections, also those between nodes, 
 |---|---|
 | The reply with a manifest has the requested content, up to 4 MiB. | A get read the manifest from one member, then one chunk from a second, then the rest from a third. |
 | A writer sends four chunks without waiting for its marker. | The marker, the first chunk, the others and the manifest were four serial commits, and the bulk connection opened only after the first. |
-| Each socket starts with a receive window of 1 MiB. | Linux starts with 64 KiB, which is one segment at this MTU. The congestion window starts at ten. |
+| A socket has a receive window of 1 MiB, an outgoing one only [after a fast handshake](#an-overloaded-client-link). | Linux starts with 64 KiB, which is one segment at this MTU. The congestion window starts at ten. |
 | The share of large reads is a plain mean of a client's first reads, without stats and short ranges. | A new client sent three datagrams that could only be redirected, and now sends one. |
 
 Each cell is the p50 in round trips. The first and last columns are medians (ranges) of three concurrent runs on a busy machine, and the others one run.
@@ -49,11 +49,39 @@ Bare TCP through the same device, with an exchange in place of the TLS handshake
 | Default | 4.1 / 7.5 / 18 | 4.1 / 10.4 / 28 | 4.2 / 7.5 / 11.8 | 6.2 / 8.9 / 11.8 |
 | 4 MiB, after the connection | 4.1 / 5.3 / 7.6 | 4.1 / 5.3 / 7.5 | 4.2 / 6.5 / 9.3 | 6.2 / 9.1 / 11.8 |
 | 4 MiB, before it | 3.1 / 4.1 / 6.2 | 3.1 / 4.1 / 6.2 | 4.1 / 6.2 / 9.1 | 6.2 / 9.0 / 11.6 |
-| 1 MiB, before it (chosen) | 3.1 / 4.1 / 6.2 | 3.1 / 4.1 / 6.3 | | |
+| 1 MiB, before it (chosen for listeners) | 3.1 / 4.1 / 6.2 | 3.1 / 4.1 / 6.3 | | |
 
 `SO_RCVBUF` would end the buffer's automatic growth, and is capped by `net.core.rmem_max`. Raising `SO_RCVLOWAT` and lowering it again enlarges the buffer with
 neither effect. A connection that its server does not read can now hold 2 MiB of kernel memory from its start, within `net.ipv4.tcp_mem`. Older kernels also
 derive the window scale from that value, which would limit a connection to about 2 MiB in flight. Only Linux 7.3 was measured.
+
+## An overloaded client link
+
+**The large window on every socket caused a congestion collapse.** At full size (476eca68), a machine with 200 clients that could receive 90 of the
+100 MB/s needed completed 100 to 146 operations a second, and 183 to 197 with 405c2df. Each new connection put ten segments into the queue at once.
+Our reading is that the delay then passed the longest hedge timeout of 1 s, and a loser's reply was in the queue before the client could close it.
+
+Since c1d6dc4f, an outgoing socket gets the large window after its handshake, and only if that took at most 50 ms and no retransmission. A queue thus
+restores Linux's default. So does a distant cluster, which loses the gain. Listeners keep the window, since a put's body is not hedged; a node with an
+overloaded link was not measured.
+
+`benchmarks.data_path.slow_client_link` has a queue of 1 s, and each client starts one operation a second. Cells are operations a second (errors),
+one figure for each run of 25 to 45 s. The runs of a row were concurrent, on a busy machine, and their demand differs by about 10%.
+
+| Clients, link | 405c2df | Window on every socket | Default window on the client | c1d6dc4f |
+|---|---|---|---|---|
+| 200, 85 MB/s | 186 (0) | 125 (753) | 176 (0) | |
+| 100, 48 MB/s | 98 (0) | | | 99 (0) |
+| 100, 43 MB/s | 93 (0) | 55 (743) | 95 (0) | 96 (0) |
+| 100, 43 MB/s | 98 (0) | | | 93 (0) |
+| 100, 40 MB/s | 77 (503), 61 (1,270), 92 (4) | | | 87 (145), 78 (534), 89 (180) |
+| 100, 38 MB/s | 92 (0) | | | 89 (1) |
+
+In the first row, 77e3505f had 183 (0), and a window of 256 KiB on every socket 85 (1,805). Two further runs with 200 clients, at a load average near 100 on 32 cores,
+had 27 to 77 for every version, 405c2df too.
+
+The later enlargement costs a new connection about one round trip. In one run of `round_trips`, c1d6dc4f took 5.4 and 7.8 for the gets of 667 kB and 3 MiB, and 8.5
+and 12.2 for the puts. `video-real` had a p99 of 8.6 for reads and 12 for writes.
 
 ## One reply, not a stream of them
 
