@@ -116,6 +116,7 @@ void IoThreadPool::watch_socket(SocketId id, Socket& socket) {
 }
 
 void IoThreadPool::enqueue_step(QueuedStep step, Socket& socket) {
+  if (is_stopping_) return;
   socket.get_state(step.direction) = State::Queued;
   steps_.push_item(socket.share.key_name, socket.share.step_cost, step);
 }
@@ -164,15 +165,19 @@ void IoThreadPool::run_next_step(std::unique_lock<std::mutex>& lock) {
 }
 
 void IoThreadPool::run_thread() {
+  std::unique_lock lock(mutex_);
   try {
-    std::unique_lock lock(mutex_);
     --idle_thread_count_;
     while (!is_stopping_) {
       // While all threads are busy, sockets that become ready must still enter the fair queue.
       if (steps_.is_empty() || idle_thread_count_ == 0) poll_sockets(lock);
-      if (!steps_.is_empty()) run_next_step(lock);
+      if (!is_stopping_ && !steps_.is_empty()) run_next_step(lock);
     }
+    lock.unlock();
   } catch (const std::bad_alloc&) {
+    if (!lock.owns_lock()) lock.lock();
+    is_stopping_ = true;
+    lock.unlock();
     on_allocation_failure_();
   }
   wake_thread();

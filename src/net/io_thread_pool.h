@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <array>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -34,7 +33,7 @@ class IoThreadPool {
     uint64_t step_cost = 1;
   };
 
-  // A thread that runs out of memory calls `on_allocation_failure` and exits.
+  // A thread that runs out of memory calls `on_allocation_failure`, and all threads exit.
   explicit IoThreadPool(Callback<> on_allocation_failure)
       : on_allocation_failure_(std::move(on_allocation_failure)) {}
   ~IoThreadPool();
@@ -88,7 +87,9 @@ class IoThreadPool {
   std::condition_variable step_ended_;
   size_t max_thread_count_ = 3;
   SocketId last_socket_id_ = 0;
-  absl::node_hash_map<SocketId, Socket> sockets_;
+  // The threads use it after add_socket() has thrown, which would corrupt an Abseil container.
+  std::map<SocketId, Socket> sockets_;
+  // Unusable once `is_stopping_` is set, since a failed allocation may have corrupted it.
   FairQueue<QueuedStep> steps_;
   // The threads that are starting or are blocked in epoll_wait().
   size_t idle_thread_count_ = 0;

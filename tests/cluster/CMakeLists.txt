@@ -20,4 +20,9 @@ foreach(program allocation_failure_client memory_limited_client)
   target_link_options(${program} PRIVATE LINKER:--wrap=_Znwm)
 endforeach()
 
+add_executable(io_thread_allocation_test io_thread_allocation_test.cc failing_allocator.cc)
+target_link_libraries(io_thread_allocation_test PRIVATE reckon_net GTest::gtest_main)
+target_link_options(io_thread_allocation_test PRIVATE LINKER:--wrap=_Znwm)
+add_test(NAME io_thread_allocation_test COMMAND io_thread_allocation_test)
+
 add_library(gmp_allocation_failure MODULE gmp_allocation_failure.cc)
