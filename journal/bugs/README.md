@@ -23,6 +23,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-30](CLIENT-30.md) | Fixed | A child that was forked directly after `open_writer()` hung |
 | [CLIENT-31](CLIENT-31.md) | Fixed | A seek ended a Python reader's 10 s after an overwrite |
 | [CLIENT-40](CLIENT-40.md) | Fixed | After `close()`, an asynchronous call of an open stream never completed |
+| [CLIENT-41](CLIENT-41.md) | Fixed | An I/O thread crashed the application after a failed allocation |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |
@@ -212,6 +213,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [TIME-4](TIME-4.md) | Fixed | The longest lifetime overflowed to 1 s |
 | [TIME-5](TIME-5.md) | Fixed | The first put after a restart failed at once |
 | [TIME-6](TIME-6.md) | Fixed | Deletions were late by up to the object's age |
+| [TIME-7](TIME-7.md) | Open | A monitor gives clients a time that is ahead of the nodes' |
 | [FUTURE-WAITER](FUTURE-WAITER.md) | Fixed | A second waiter replaced the first on a `Future` |
 | [deposed-leader-change-id](deposed-leader-change-id.md) | Fixed | A deposed leader refuses the id of an executed change |
 | [refused-membership-change](refused-membership-change.md) | Fixed | A refused membership change executes later |
