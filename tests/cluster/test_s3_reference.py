@@ -4,6 +4,7 @@ A request field either works or is refused with NotImplemented, so that none is 
 response field is either returned, or listed here with the reason for its absence.
 """
 
+import json
 import re
 from base64 import b64encode
 from collections import defaultdict
@@ -40,6 +41,8 @@ COPY_SOURCE = {"CopySource": "videos/a/clip", "ExpectedSourceBucketOwner": "owne
 COMMON_FIELDS = {"Bucket": "videos", "Key": "a/clip", "VersionId": "null",
                  "ExpectedBucketOwner": "owner", "RequestPayer": "requester",
                  "OptionalObjectAttributes": ["RestoreStatus"]}
+# Where S3 itself departs from botocore's description.
+STATUSES = {"PutBucketPolicy": 204}
 
 ABSENT_RESPONSE_FIELDS = {
     "encryption": "SSE|ServerSideEncryption|BucketKeyEnabled",
@@ -97,7 +100,8 @@ class RecordingClient:
                    if name in getattr(operation.input_shape, "members", [])}
         response = getattr(self.s3, xform_name(operation_name))(**request)
         status = response["ResponseMetadata"]["HTTPStatusCode"]
-        assert status in (operation.http.get("responseCode", 200), 206), operation_name
+        described_status = operation.http.get("responseCode", 200)
+        assert status in (STATUSES.get(operation_name, described_status), 206), operation_name
         self.requests[operation_name].append(request)
         self.response_paths |= list_value_paths(response, operation_name)
         return response | {"KnownFields": getattr(operation.output_shape, "members", [])}
@@ -120,6 +124,14 @@ def exercise_buckets(send):
     send("PutBucketCors", CORSConfiguration={"CORSRules": rules}, ChecksumAlgorithm="SHA1")
     assert_fields(send("GetBucketCors"), CORSRules=rules)
     send("DeleteBucketCors")
+    policy = {"Version": "2012-10-17", "Statement": [{
+        "Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
+        "Resource": "arn:aws:s3:::videos/free/*"}]}
+    # A policy can only grant access, so the confirmation is never needed.
+    send("PutBucketPolicy", Policy=json.dumps(policy), ChecksumAlgorithm="SHA1",
+         ConfirmRemoveSelfBucketAccess=True)
+    assert json.loads(send("GetBucketPolicy")["Policy"]) == policy
+    send("DeleteBucketPolicy")
 
 
 def exercise_objects(send):
