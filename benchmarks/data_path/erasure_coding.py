@@ -154,8 +154,7 @@ def main() -> None:
     parser.add_argument("--fault", action="store_true", help="repeat without a rack or zone")
     options = parser.parse_args()
     layout = LAYOUTS[options.code]
-    settings = ["monitor.allow_erasure_coding=true",
-                *(f"{name}=0B" for name in CACHE_OPTIONS if not options.cached)]
+    settings = [f"{name}=0B" for name in CACHE_OPTIONS if not options.cached]
     with Reckon("--nodes", layout.node_count, *layout.start_arguments,
                 *(f"--set={setting}" for setting in settings)) as system:
         system.start_cluster()

@@ -115,7 +115,6 @@ void run_monitor(const Setup& setup, MonitorId id) {
   }
   // No node is marked down. The slowest heartbeat of each phase shows whether one would be.
   options.failure_detector.heartbeat_timeout = options.failure_detector.rack_timeout = 10min;
-  options.allows_erasure_coding = true;
   const ClusterSeed seed{
       ClusterId{1}, options.monitors, {setup.monitor_key, setup.node_key, setup.admin_key}};
   EventLoop loop;

@@ -184,7 +184,6 @@ Result<MonitorConfig> load_monitor_config(const std::string& path,
   reader->read("cluster_id", options.cluster_id.value);
   read_failure_detector_options(*reader, options.lease_duration, options.failure_detector);
   read_slow_node_options(*reader, options.slow_nodes);
-  reader->read("monitor.allow_erasure_coding", options.allows_erasure_coding);
   RECKON_RETURN_IF_ERROR(reader->finish());
 
   options.monitors = assign_monitor_ids(config.daemon.connection.monitor_addresses);

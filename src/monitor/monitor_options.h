@@ -90,9 +90,6 @@ struct MonitorOptions {
   size_t max_requests_per_scan = 1000;
   // How often the leader recomputes the pg states that Monitor::get_statistics() returns.
   Duration statistics_interval = 10s;
-  // Lets a pool get an erasure code. Off, and only for tests, until coding has passed its fault
-  // tests (journal/shard-protocol.md).
-  bool allows_erasure_coding = false;
 
   FailureDetectorOptions failure_detector;
   SlowNodeOptions slow_nodes;

@@ -38,12 +38,6 @@ def start_cluster(request, tmp_path):
 
 
 @pytest.fixture
-def start_coding_cluster(start_cluster):
-    """Like start_cluster, for a cluster whose monitors accept --erasure-code."""
-    return functools.partial(start_cluster, "--set", "monitor.allow_erasure_coding=true")
-
-
-@pytest.fixture
 def cluster(start_cluster):
     return start_cluster()
 

@@ -23,9 +23,9 @@ SIZES = [1000, MIN_CODED_SIZE - 1, MIN_CODED_SIZE, 700_001, MIB, 3 * MIB + 10, 5
 
 
 @pytest.fixture
-def cluster(start_coding_cluster):
+def cluster(start_cluster):
     """Each node is a rack. No cache hides a missing shard."""
-    return start_coding_cluster("--racks=8", "--set=node.decoded_cache_size=0B", node_count=8)
+    return start_cluster("--racks=8", "--set=node.decoded_cache_size=0B", node_count=8)
 
 
 @pytest.fixture
@@ -176,8 +176,8 @@ def test_s3_clients_see_no_difference(cluster):
         assert get_body(key) == b"next"
 
 
-def test_repeated_reads_come_from_the_cache(start_coding_cluster, reckon):
-    cluster = start_coding_cluster("--racks=7", node_count=7)
+def test_repeated_reads_come_from_the_cache(start_cluster, reckon):
+    cluster = start_cluster("--racks=7", node_count=7)
     enable_coding(cluster)
     with reckon.Client(cluster.config_path) as client:
         objects = put_objects(client, [MIB])

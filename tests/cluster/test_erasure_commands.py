@@ -36,9 +36,9 @@ def wait_for_all_shards(cluster):
 
 
 @pytest.fixture
-def coded_cluster(start_coding_cluster):
+def coded_cluster(start_cluster):
     """Has 9 nodes in 9 racks, and a pool that was converted to 4+3."""
-    cluster = start_coding_cluster("--racks=9", node_count=9)
+    cluster = start_cluster("--racks=9", node_count=9)
     cluster.run_cli("pool", "create", "coded", "--pgs=8")
     for key, content in OBJECTS.items():
         cluster.run_cli("put", key, "-", "--timeout=60s", stdin=content)
@@ -50,12 +50,8 @@ def coded_cluster(start_coding_cluster):
     return cluster
 
 
-def test_coding_is_refused_by_default(cluster):
-    assert "cannot be enabled" in get_error(cluster, "pool", "set", "default", "--erasure-code=3+3")
-
-
-def test_refusals_give_the_reason(start_coding_cluster):
-    cluster = start_coding_cluster("--racks=2", node_count=7)
+def test_refusals_give_the_reason(start_cluster):
+    cluster = start_cluster("--racks=2", node_count=7)
     for option, reason in [("--erasure-code=8", "such as 8+3"),
                            ("--erasure-code=4+2", "at least 3 parity shards"),
                            ("--erasure-code=8+3", "needs 11 hosts"),

@@ -90,8 +90,8 @@ def list_holders(cluster):
     return [node for node in cluster.nodes if count_shards(cluster, [node])]
 
 
-def test_lost_holders_return_with_the_last_shards(start_coding_cluster):
-    cluster = start_coding_cluster("--racks=12", "--set=node.decoded_cache_size=0B", node_count=12)
+def test_lost_holders_return_with_the_last_shards(start_cluster):
+    cluster = start_cluster("--racks=12", "--set=node.decoded_cache_size=0B", node_count=12)
     create_coded_pool(cluster, pg_count=1)
     objects = put_coded_objects(cluster, 4)
     members = cluster.locate_replicas("clip-0")
@@ -114,8 +114,8 @@ def test_lost_holders_return_with_the_last_shards(start_coding_cluster):
     assert cluster.wait_until_healthy()["pgs"]["min_spare_shard_count"] == 3
 
 
-def test_remounted_disks_end_the_report_of_a_loss(start_coding_cluster):
-    cluster = start_coding_cluster("--racks=7", "--set=node.decoded_cache_size=0B", node_count=7)
+def test_remounted_disks_end_the_report_of_a_loss(start_cluster):
+    cluster = start_cluster("--racks=7", "--set=node.decoded_cache_size=0B", node_count=7)
     create_coded_pool(cluster, pg_count=1)
     objects = put_coded_objects(cluster, 4)
     members = cluster.locate_replicas("clip-0")
@@ -135,8 +135,8 @@ def test_remounted_disks_end_the_report_of_a_loss(start_coding_cluster):
 
 
 @mark_known_bug("OPS-80")
-def test_node_lost_counts_no_garbage_of_old_disks(start_coding_cluster):
-    cluster = start_coding_cluster("--racks=7", node_count=7)
+def test_node_lost_counts_no_garbage_of_old_disks(start_cluster):
+    cluster = start_cluster("--racks=7", node_count=7)
     create_coded_pool(cluster, pg_count=1)
     put_coded_objects(cluster, 4)
     members = cluster.locate_replicas("clip-0")
@@ -156,8 +156,8 @@ def test_node_lost_counts_no_garbage_of_old_disks(start_coding_cluster):
         assert b"--accept-data-loss" in result.stderr
 
 
-def test_outdated_slot_table_deletes_no_shard(start_coding_cluster):
-    cluster = start_coding_cluster("--racks=12", node_count=12)
+def test_outdated_slot_table_deletes_no_shard(start_cluster):
+    cluster = start_cluster("--racks=12", node_count=12)
     create_coded_pool(cluster, pg_count=1)
     objects = put_coded_objects(cluster, 4)
     members = cluster.locate_replicas("clip-0")

@@ -220,8 +220,8 @@ def test_upgrade_from_the_previous_release(start_cluster, load_release):
     assert load.stop_and_check()["error_count"] == 0
 
 
-def test_clients_of_the_previous_release_read_coded_objects(start_coding_cluster):
-    cluster = start_coding_cluster("--racks=7", node_count=7)
+def test_clients_of_the_previous_release_read_coded_objects(start_cluster):
+    cluster = start_cluster("--racks=7", node_count=7)
     gateway = Gateway(cluster, program=PREVIOUS_RECKON)
     s3 = gateway.create_client()
     objects = {"inline": os.urandom(700_001), "chunked": os.urandom(3 * MIB)}

@@ -33,10 +33,10 @@ Result<void> check_pg_limit(const ClusterMap& map, std::vector<PoolInfo> pools,
                     new_pool.pg_count, new_pool.name, pgs_per_node, kMaxPgsPerNode);
 }
 
-Result<void> set_coding(const MonitorOptions& options, const StateDraft& draft, PoolInfo& pool,
+Result<void> set_coding(const StateDraft& draft, PoolInfo& pool,
                         const std::optional<CodingChange>& change) {
   if (!change) return {};
-  return apply_coding_change(options, *draft.get_map().build_map(), pool, *change)
+  return apply_coding_change(*draft.get_map().build_map(), pool, *change)
       .map([&](const PoolCoding& coding) { pool.coding = coding; });
 }
 
@@ -60,8 +60,7 @@ Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
     RECKON_RETURN_IF_ERROR(check_active(draft, *pool));
     PoolInfo requested = *pool;
     const bool has_same_coding = (pool->coding || !request.coding) &&
-                                 set_coding(context.options, draft, requested, request.coding) &&
-                                 requested == *pool;
+                                 set_coding(draft, requested, request.coding) && requested == *pool;
     if (!request.bucket && has_same_coding &&
         (request.pg_count == 0 || pool->pg_count == request.pg_count) &&
         pool->replica_count == request.replica_count &&
@@ -81,7 +80,7 @@ Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
                 .failure_domain = selects_domain ? select_default_failure_domain(
                                                        draft.get_map(), request.replica_count)
                                                  : request.failure_domain};
-  RECKON_RETURN_IF_ERROR(set_coding(context.options, draft, pool, request.coding));
+  RECKON_RETURN_IF_ERROR(set_coding(draft, pool, request.coding));
   MapEditor editor = draft.get_map();
   const Result<PoolId> id = editor.create_pool(pool);
   RECKON_RETURN_IF_ERROR(id);
@@ -93,8 +92,7 @@ Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
   return draft.get_map().get_pool(*id);
 }
 
-Result<PoolInfo> update_pool(StateDraft& draft, const MonitorOptions& options,
-                             const UpdatePoolRequest& request) {
+Result<PoolInfo> update_pool(StateDraft& draft, const UpdatePoolRequest& request) {
   MapEditor map = draft.get_map();
   Result<PoolInfo> pool = map.get_pool(request.pool);
   RECKON_RETURN_IF_ERROR(pool);
@@ -108,7 +106,7 @@ Result<PoolInfo> update_pool(StateDraft& draft, const MonitorOptions& options,
   if (request.failure_domain) {
     RECKON_RETURN_IF_ERROR(change_failure_domain(map, *pool, *request.failure_domain));
   }
-  RECKON_RETURN_IF_ERROR(set_coding(options, draft, *pool, request.coding));
+  RECKON_RETURN_IF_ERROR(set_coding(draft, *pool, request.coding));
   RECKON_RETURN_IF_ERROR(map.update_pool(*pool));
   draft.edit_map() = std::move(map);
   return pool;
@@ -155,7 +153,7 @@ Task<Result<PoolInfo>> PoolAdminService::handle_request(UpdatePoolRequest reques
               ? fmt::format(" failure_domain={}", format_failure_domain(*request.failure_domain))
               : "",
           describe_coding(request.coding)),
-      [&](StateDraft& draft) { return update_pool(draft, context_.options, request); });
+      [&](StateDraft& draft) { return update_pool(draft, request); });
 }
 
 }  // namespace reckon

@@ -6,26 +6,22 @@
 namespace reckon {
 namespace {
 
-Result<void> check_can_enable_coding(const MonitorOptions& options, const ClusterMap& map,
-                                     const PoolInfo& pool, const CodingChange& change) {
+Result<void> check_can_enable_coding(const ClusterMap& map, const PoolInfo& pool,
+                                     const CodingChange& change) {
   RECKON_RETURN_IF_ERROR(check_supports_coding(map.get_settings()));
   if (!change.profile) {
     return make_error(ErrorCode::InvalidArgument,
                       "pool {:?} has no erasure code; pass --erasure-code too", pool.name);
   }
   RECKON_RETURN_IF_ERROR(check_erasure_profile(*change.profile, pool.replica_count));
-  RECKON_RETURN_IF_ERROR(
-      SlotPlacer(map, pool.failure_domain, *change.profile).check_profile_fits());
-  if (options.allows_erasure_coding) return {};
-  return make_error(ErrorCode::InvalidArgument,
-                    "erasure coding has not passed its fault tests, so it cannot be enabled");
+  return SlotPlacer(map, pool.failure_domain, *change.profile).check_profile_fits();
 }
 
 }  // namespace
 
-Result<PoolCoding> apply_coding_change(const MonitorOptions& options, const ClusterMap& map,
-                                       const PoolInfo& pool, const CodingChange& change) {
-  if (!pool.coding) RECKON_RETURN_IF_ERROR(check_can_enable_coding(options, map, pool, change));
+Result<PoolCoding> apply_coding_change(const ClusterMap& map, const PoolInfo& pool,
+                                       const CodingChange& change) {
+  if (!pool.coding) RECKON_RETURN_IF_ERROR(check_can_enable_coding(map, pool, change));
   PoolCoding coding = pool.coding ? *pool.coding : PoolCoding{*change.profile};
   if (change.profile.value_or(coding.profile) != coding.profile) {
     return make_error(ErrorCode::InvalidArgument,

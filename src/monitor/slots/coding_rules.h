@@ -2,14 +2,14 @@
 
 // Which erasure codes a pool may have. Pure.
 
-#include "monitor/monitor_options.h"
+#include "map/cluster_map.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {
 
 // Returns the coding of `pool` after `change`, or InvalidArgument with the reason. `map` need not
 // contain `pool`.
-Result<PoolCoding> apply_coding_change(const MonitorOptions& options, const ClusterMap& map,
-                                       const PoolInfo& pool, const CodingChange& change);
+Result<PoolCoding> apply_coding_change(const ClusterMap& map, const PoolInfo& pool,
+                                       const CodingChange& change);
 
 }  // namespace reckon

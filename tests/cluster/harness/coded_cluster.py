@@ -35,9 +35,9 @@ class CodedCluster(RoutedCluster):
         return [node for node in self.nodes if self.get_rack(node) == rack]
 
     def get_extra_arguments(self, daemon):
-        setting = ("monitor.allow_erasure_coding=true" if daemon.role == "monitor"
-                   else "node.decoded_cache_size=0B")
-        return [*super().get_extra_arguments(daemon), "--set", setting]
+        if daemon.role == "node":
+            return ["--set", "node.decoded_cache_size=0B"]
+        return super().get_extra_arguments(daemon)
 
     def create_pool(self):
         self.run_cli("pool", "create", "default", "--pgs=16", "--encode-after=0",

@@ -38,7 +38,6 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
           admin_process_, admin_process_.get_messenger(),
           make_monitor_addresses(options_.monitor_count))) {
   get_network().get_options() = options_.network;
-  options_.monitor.allows_erasure_coding = true;
   options_.node.monitor_addresses = make_monitor_addresses(options_.monitor_count);
   options_.client.monitor_addresses = options_.node.monitor_addresses;
 }

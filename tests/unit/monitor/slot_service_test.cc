@@ -13,14 +13,7 @@ constexpr ErasureProfile kTestProfile{3, 3};
 // Nine nodes in three racks, so each rack has two of the six slots and one spare host.
 class Slots : public MonitorFixture {
  protected:
-  Slots() : MonitorFixture(9) {
-    options_.allows_erasure_coding = true;
-    for (size_t index = 0; index < kMonitorCount; ++index) {
-      monitor_machines_[index]->crash();
-      start_monitor(index);
-      simulation_.run_for(3s);
-    }
-  }
+  Slots() : MonitorFixture(9) {}
 
   Result<PoolInfo> set_coding(CodingChange change) {
     return call_leader(UpdatePoolRequest{.pool = kPg.pool, .coding = change});
@@ -95,16 +88,6 @@ class Slots : public MonitorFixture {
 
   ClusterStatus get_status() { return call_leader(GetStatusRequest{}).value(); }
 };
-
-class SlotGate : public MonitorFixture {};
-
-TEST_F(SlotGate, RefusesCodingByDefault) {
-  const auto pool =
-      call_leader(UpdatePoolRequest{.pool = kPg.pool, .coding = CodingChange{kTestProfile}});
-  ASSERT_THAT(pool, fails_with(ErrorCode::InvalidArgument));
-  EXPECT_THAT(pool.error().message, HasSubstr("cannot be enabled"));
-  EXPECT_FALSE(get_map()->find_pool(kPg.pool)->coding);
-}
 
 TEST_F(Slots, RefusalsGiveTheReason) {
   const auto expect_refusal = [&](CodingChange change, const std::string& reason) {
