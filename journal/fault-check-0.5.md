@@ -43,7 +43,48 @@ No answer was wrong, no acknowledged write was lost, and no daemon crashed. Also
 - Eight readers finished replaced or deleted objects of 20 MiB after 59 s, during which each node was killed in turn. The chunks were
   collected within 30 s of the close.
 
+## Erasure coding
+
+Coding discards replicas, so the monitors refused it until a second tester had checked it on real processes, at commits from 10580c05 to 4db4303b.
+
+| Finding | Result |
+|---|---|
+| Holders that returned after more than m had counted as lost dropped the last shards: 9 of 100 objects | Fixed; [REC-60](bugs/REC-60.md), which a review found at the same time |
+| Health was `ok`, and the scrub named nothing, while 30 of 60 objects had fewer than k shards | Fixed in 4f929099 |
+| After that fix, status still advised deleting those objects once their shards had returned | Fixed in 7571e424; `test_remounted_disks_end_the_report_of_a_loss` |
+| With 5 of 8 nodes full, a conversion filled the other three with shards that no locator named | Fixed in d616bc4d. Such a pool is not encoded until it has space. |
+| An outdated slot table made stores drop their sets | They now keep them; [MON-80](bugs/MON-80.md) |
+| `node lost` counted the garbage of three old disks as shards | Open; [OPS-80](bugs/OPS-80.md) |
+
+Directed tests found all six. Each needs full disks, or more damage than the fault model allows.
+
+Each random run had 8 to 12 nodes in network namespaces, and encoded records from 4 KiB after 0 or 1 s. `check_history` checked `reckon bench`.
+Python, S3 and command line clients each owned their keys, and a model checked their contents, ranges, listings, copies, multipart uploads, and
+the Python client's conditions, with objects from 1 KiB to 9 MiB. The model rejected four corrupted records in each run, and `check_history` a stale read in one.
+
+| Runs | Operations | Faults |
+|---|---|---|
+| 32, of which 9 at the last commit | 1,570,867, of which 212,430 by the modeled clients | 1,305 |
+
+- **Codes:** 4+3, 8+3, 7+5 also in three zones, and 3+2 with two replicas. Three runs converted a replicated pool under load.
+- **Faults:** kills, pauses and partitions of nodes, racks, zones and monitors; 48 single restarts or cold starts of everything; empty, old, full and corrupt disks, index files
+  included; UDP loss of up to 60%; drains, new nodes and weights; `node lost` and `replace`; 21 destroyed racks; 16 runs of `monitor recover` from an old backup.
+- **Other changes:** two runs read hot objects through cache nodes, and two restarted nodes that reused segments under overwrites.
+
+No answer was wrong, no acknowledged write was lost, and no daemon crashed. Each run then read every object twice, with m nodes or a zone down.
+Also, every acknowledged object survived 40 shutdowns of ext4 or XFS without a flush, during encoding and moves.
+
+Garbage outlasts a failover. After deleting every object, 28 runs counted the shards, with `node ok-to-stop` making the primaries list their slots:
+
+| Runs | Shards left after a minute |
+|---|---|
+| 19 | None |
+| 4 | Up to 163. They were erased within 15 s of a restart of all nodes. |
+| 3 | Those of about 1 MiB of chunks. In the run that was examined, they were those of a failed put, which stay for 30 minutes. |
+| 1, without that command | The periodic check had erased the last after 586 s. |
+| 1, without it, and with a killed put | Only the 35 of that put, after 33 minutes. The run ended within the 5 minutes between scans for expired uploads, so their collection was not observed. |
+
 ## Not covered
 
-Partitions and packet loss, P5 to P7, the time bound of P9, S3, quotas, the upgrade of a stopped cluster older than 0.4, shards,
-damaged index files, and a power loss that tears a sector.
+P5 to P7, the time bound of P9, quotas, the upgrade of a stopped cluster older than 0.4, and a power loss that tears a sector. For coded pools also:
+more than 15 nodes, relabelled hosts, lifecycle rules under faults, and stores of more than a few hundred megabytes. `pg reset` was only checked to refuse them.
