@@ -46,4 +46,33 @@ these attempts helped, and none is in the product:
 | All of these | 172, 89, 189 |
 | In congestion, an overdue write shrinks the window of reads | 109, 207, 295 |
 
+**Diverted reads oscillated in a saturated cluster.** At e038b2f0, seed 1 of the command above had 9 failures. All small reads avoided a
+node as soon as the monitors listed it with a link delay, which suits a hot key. With every link full, the diverted reads overflowed the next
+machines, until all 60 nodes were listed. The list lags and decays over seconds, so the queues then moved around the cluster: about five
+links were at their limit and dropped up to a quarter of their packets, and the others were half idle. Goodput fell from 9,000 to 7,200, and
+clients with a small window built a backlog of 10 s. The reads that waited for a lease were a symptom of those queues. The rule is older than
+the failure; a change of the seed's course only exposed it.
+
+Each variant was enabled at second 8 of that run, when the oscillation had begun, so that none could pass by changing the earlier course:
+
+| Variant | Failures | Operations over 5.5 s |
+|---|---|---|
+| None | 9 | 900 |
+| A lost datagram holds its permit for at most 2 s | 20 | 735 |
+| Also, an overdue attempt to a listed node releases its permit | 25 | 716 |
+| Newest first only while the backlog still grows | 2 | 756 |
+| Clients do not avoid hosts that they found slow | 36 | 839 |
+| A client that sees congestion diverts only by the gradual share | 0 | 25 |
+| Only that share applies if over a quarter of the nodes have a link delay (kept, with a minimum of 12 nodes) | 0 | 26 |
+
+The last one leaves the handling of a few hot keys as it was. The monitors list at most 128 nodes, so it has no effect from 512 nodes on.
+
+| Failures | Seed 1 | Seed 5 | Seeds 2 to 4 and 6 to 12 |
+|---|---|---|---|
+| Before | 9 | 2 | 0 |
+| After | 0 | 2 | 0; all but seed 11 with identical results |
+
+Seed 5 has another cause, which is open. The burst of the first seconds delays one client by 5 s, so it serves its newest operations first,
+and two old writes wait behind newer reads until they are shed.
+
 **Tests.** `CongestionTest.ClosedLoopOverManyClientsHasNoFailure`, and the expected failure `SlowMachine.FailsNoOperationOfAClosedLoop`.

@@ -74,11 +74,14 @@ TargetRank AttemptObserver::rank_target(const AttemptTarget& target, PgId pg,
   if (target.path.relay_id != 0) return TargetRank::Relayed;
   // A queue explains the silence of a node, which is therefore no worse than the others with one.
   // A few large reads fill another link long before a heartbeat reports its queue.
-  if (target.queue_time > 0s && context_.datagrams.expects_small_read()) return TargetRank::Slow;
+  const ClusterMap& map = session_.get_map();
+  if (target.queue_time > 0s && context_.datagrams.expects_small_read() &&
+      !health_.has_widespread_queues(map.get_nodes().size())) {
+    return TargetRank::Slow;
+  }
   if (!target.accepts_repetition) return TargetRank::Suspect;
   // A client that reads from each node less than once a second mostly finds its connections closed.
   // One costs as much as several reads, which outweighs caching a key on each member.
-  const ClusterMap& map = session_.get_map();
   if (!is_congested && context_.read_interval * std::ssize(map.get_nodes()) < 1s) {
     return TargetRank::Ready;
   }

@@ -1,5 +1,7 @@
 #include "client/attempts/node_health.h"
 
+#include <algorithm>
+
 #include "protocol/latency_limit.h"
 
 namespace reckon {
@@ -11,6 +13,9 @@ constexpr double kMaxLossShare = 0.1;
 constexpr Duration kLossLifetime = 3s;
 // An older loss says nothing about the current load.
 constexpr Duration kMaxLossAge = 5s;
+constexpr size_t kWidespreadQueueDivisor = 4;
+// One hot key causes a queue for the nodes of three machines, with typically four nodes each.
+constexpr size_t kHotKeyNodeCount = 12;
 
 }  // namespace
 
@@ -73,6 +78,13 @@ const SlowNode* NodeHealth::find_slow_node(NodeId node) const {
 Duration NodeHealth::get_timeout_extension(NodeId node) const {
   const SlowNode* const slow_node = find_slow_node(node);
   return slow_node == nullptr ? 0s : compute_timeout_extension(slow_node->link_delay);
+}
+
+bool NodeHealth::has_widespread_queues(size_t node_count) const {
+  const size_t queue_count = std::ranges::count_if(slow_nodes_, [](const SlowNode& node) {
+    return compute_timeout_extension(node.link_delay) > 0s;
+  });
+  return queue_count > std::max(kHotKeyNodeCount, node_count / kWidespreadQueueDivisor);
 }
 
 void NodeHealth::record_host_speed(const NodeInfo& node, bool is_slow, MonotonicTime time) {

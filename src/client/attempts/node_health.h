@@ -45,6 +45,9 @@ class NodeHealth {
   bool is_slow(NodeId node) const { return find_slow_node(node) != nullptr; }
   // Returns the time by which the queue on the link of `node` extends the wait for its replies.
   Duration get_timeout_extension(NodeId node) const;
+  // Returns whether so many of `node_count` nodes have a queue that the others cannot take their
+  // reads. Diverting all of those would move the queues around the cluster, and leave links idle.
+  bool has_widespread_queues(size_t node_count) const;
   // Returns whether a read is among those that `node` should not get. `selector` must differ
   // between clients, so that they divide a hot key between its members.
   bool is_diverted(NodeId node, uint64_t selector) const {
