@@ -363,14 +363,20 @@ bool has_version_without_intact_copy(std::span<const ReportedReplica> replicas) 
   return !versions.is_empty();
 }
 
-// A former member may still have locators that were deleted since.
+// A former member, or one that is recovering, may still have locators that were deleted since. The
+// latter counts only if no member has the whole history.
 uint64_t count_locators(std::span<const ReportedReplica> replicas, const Activation& activation) {
-  uint64_t locator_count = 0;
+  std::pair<bool, uint64_t> best;
   for (const ReportedReplica& replica : replicas) {
     if (activation.find_member(replica.store_id) == nullptr) continue;
-    locator_count = std::max(locator_count, replica.summary->locator_digest.version_count);
+    const ReplicaSummary& summary = *replica.summary;
+    // `locator_digest` omits the staged entries.
+    const bool has_whole_history =
+        summary.activation == activation.id && summary.has_whole_log(activation.id) &&
+        summary.list_intact_ranges().contains(SequenceRange{0, activation.start_after});
+    best = std::max(best, {has_whole_history, summary.locator_digest.version_count});
   }
-  return locator_count;
+  return best.second;
 }
 
 // Requires the rebuilt pg records. Adds the pgs whose shards were on lost nodes to `summary`.

@@ -51,6 +51,41 @@ TEST_F(ShardRetirement, HolderWithoutItsShardDoesNotCount) {
   EXPECT_EQ(read_value(a, "key"), kValue);
 }
 
+// REC-61.
+TEST_F(ShardRetirement, RebuildIgnoresTheDeletedLocatorsOfARecoveringMember) {
+  const std::vector<std::string> deleted_keys{"1", "2", "3", "4", "5"};
+  put_coded_value("key");
+  for (const std::string& key : deleted_keys) put_coded_value(key);
+  c.crash();
+  wait_for_activation({a, b, d});
+  for (const std::string& key : deleted_keys) {
+    ASSERT_EQ(run_mutation(a, make_delete(key)), "applied");
+  }
+  wait_until([&] { return count_shards() <= kSlotCount; });
+  FrameHold& copies = holds.hold_messages<CopyRequest>();
+  c.start();
+  wait_for_activation({a, b, c});
+  put_value(a, "small", "1");
+
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.crash();
+  for (SimulatedNode& node : cluster.get_nodes()) node.crash();
+  copies.stop_holding();
+  outer_holder.wipe_disk();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (&node != &outer_holder) node.start();
+  }
+  SimulatedMonitor& survivor = cluster.get_monitors()[0];
+  const Result<RebuildSummary> summary =
+      cluster.wait_for(start_rebuild(survivor, {.lost_node_ids = {outer_holder.get_id()}}));
+  ASSERT_TRUE(summary) << summary.error().message;
+  ASSERT_EQ(c.get_store()->get_contents(pg).locator_digest.version_count, 1 + deleted_keys.size());
+  survivor.crash();
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.start();
+  outer_holder.start();
+  wait_for_convergence();
+  EXPECT_EQ(read_value(a, "key"), kValue);
+}
+
 TEST_F(ShardRetirement, StoreThatJoinedAfterARebuildRestartsWithOnlyShards) {
   put_coded_value("key");
   for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.crash();

@@ -112,6 +112,22 @@ TEST_F(SlotRebuild, LossOfMoreThanMSlotsIsDataLoss) {
               ElementsAre(kPg));
 }
 
+TEST_F(SlotRebuild, LocatorsOfARecoveringMemberCountOnlyWithoutAWholeHistory) {
+  const auto make_recovering = [&](uint32_t id, SequenceRange claims, uint64_t locator_count) {
+    ReplicaSummary& replica = pages_[id].replicas.front();
+    replica.claims = {};
+    replica.claims.add(claims);
+    replica.intact_claims = replica.claims;
+    replica.locator_digest = {locator_count};
+  };
+  const std::set<NodeId> lost_ids{NodeId{5}, NodeId{6}, NodeId{7}};
+  make_recovering(0, {0, 3}, 6);
+  EXPECT_THAT(rebuild(lost_ids).summary.incomplete_pgs, IsEmpty());
+  make_recovering(1, {3, 5}, 2);
+  make_recovering(2, {3, 5}, 2);
+  EXPECT_THAT(rebuild(lost_ids).summary.incomplete_pgs, ElementsAre(kPg));
+}
+
 TEST_F(SlotRebuild, PgWithShardsNeverStartsEmpty) {
   for (InventoryPage& page : pages_) page.replicas.clear();
   const RebuiltState rebuilt = rebuild();
