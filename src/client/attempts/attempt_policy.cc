@@ -255,6 +255,20 @@ struct Policy {
     return {.wake_time = target ? std::min(poll_time, target->next_ping_time) : poll_time};
   }
 
+  // Returns the wait for `step_time`, or a poll during it. Only a reply renews `queue_time`, which
+  // has no bound, so it would otherwise hide the failure of a target.
+  AttemptAction decide_wait(MonotonicTime step_time) const {
+    if (!awaits_reply()) return {.wake_time = step_time};
+    MonotonicTime poll_time =
+        std::max(history.attempts.back().send_time + durations::kOutage,
+                 std::max(history.query_time, observed.poll_reply_time) + kMaxTimeout);
+    if (time >= poll_time) {
+      if (observed.is_poll_due) return {AttemptAction::Kind::Poll, Payer::Budget, time};
+      poll_time = time + durations::kMinPollInterval;
+    }
+    return {.wake_time = std::min(step_time, poll_time)};
+  }
+
   // A path that the operation has not tried is a first attempt, which passes the window.
   bool is_first_attempt(const AttemptTarget& target) const {
     // Another member is no more reachable than the last one.
@@ -276,7 +290,7 @@ struct Policy {
       return make_send(*target, have_failed ? Payer::Nobody : Payer::Window);
     }
     if (const MonotonicTime step_time = get_step_time(); time < step_time) {
-      return {.wake_time = step_time};
+      return decide_wait(step_time);
     }
     // While no server answers, the monitors get the budget, and the nodes one transmission a
     // second. At the end of the cut-off a node answers sooner than the overloaded monitors.

@@ -65,6 +65,7 @@ class SimulatedClient {
   SimulatedProcess& get_process() const { return process_; }
   // These require that the process is running.
   ClientCore& get_core() const { return core_; }
+  ClientContext& get_context() const { return context_; }
   const ClientCounters& get_counters() const { return context_.get_counters(); }
   // For coroutines that use the client.
   TaskScope& get_tasks() const { return tasks_; }

@@ -236,6 +236,21 @@ TEST_P(SlowFailover, IdleClientsListPastTwoSilentNodesWithinFiveSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(, SlowFailover, testing::Values(1250, 1500, 2000, 3000));
 
+// CLIENT-42.
+TEST_F(ClientPathTest, ReportedQueueDoesNotHideThePowerLossOfAPrimary) {
+  start_cluster(/*node_count=*/24, /*rack_count=*/4, /*pg_count=*/32);
+  start_request(Request::Put, "key");
+  finish_requests();
+  const NodeId primary = cluster->get_replica_set(cluster->locate_key("key")).front();
+  cluster->get_node(primary).crash(CrashMode::PowerLoss);
+  cluster->run_for(100ms);
+  NodeHealth& health = client->get_context().node_health;
+  health.set_slow_nodes({{.id = primary, .diverted_share = 1, .link_delay = 1500ms}});
+  ASSERT_GT(health.get_timeout_extension(primary), 2 * kMaxStall);
+  start_request(Request::Put, "key");
+  finish_requests();
+}
+
 TEST_F(ClientPathTest, IsolatedClientStartsAtMostTwoConnectionsASecond) {
   start_cluster(/*node_count=*/120, /*rack_count=*/4, /*pg_count=*/256);
   start_request(Request::Put, "key");

@@ -155,6 +155,19 @@ TEST(AttemptPolicy, NewPathPassesTheWindow) {
   });
 }
 
+TEST(AttemptPolicy, LongQueueDelaysNoPollBeyondAnOutage) {
+  const auto queued = [] { return make_put().set(&AttemptTarget::queue_time, 10s).send(0, 0s); };
+  expect_actions({
+      {"overdue", queued().at(100ms), "wait until 2000"},
+      {"outage", queued().at(2s), "poll on budget"},
+      {"after a poll", queued().query(2s).at(2s), "wait until 3000"},
+      {"recent map", queued().at(2s).set(&Observations::poll_reply_time, kStartTime + 1500ms),
+       "wait until 2500"},
+      {"shared poll", queued().at(2s).set(&Observations::is_poll_due, false), "wait until 2020"},
+      {"end of the queue", queued().query(9500ms).at(9500ms), "wait until 10000"},
+  });
+}
+
 TEST(AttemptPolicy, OverdueAttempts) {
   const auto hedged = [] { return make_read().send(0, 0s).send(1, 25ms, Payer::Budget); };
   expect_actions({
