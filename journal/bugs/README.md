@@ -24,6 +24,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-31](CLIENT-31.md) | Fixed | A seek ended a Python reader's 10 s after an overwrite |
 | [CLIENT-40](CLIENT-40.md) | Fixed | After `close()`, an asynchronous call of an open stream never completed |
 | [CLIENT-41](CLIENT-41.md) | Fixed | An I/O thread crashed the application after a failed allocation |
+| [CLIENT-42](CLIENT-42.md) | Fixed in 0.5 | A reported queue hid the power loss of a primary |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |
@@ -111,6 +112,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-43](REC-43.md) | Fixed in 0.5 | A pg whose former members were all down took puts without a quota |
 | [REC-50](REC-50.md) | Fixed | Without read leases, a read-only pg served no reads |
 | [REC-60](REC-60.md) | Fixed in 0.5 | A store that returned after it counted as lost dropped the last shards |
+| [REC-61](REC-61.md) | Fixed in 0.5 | `monitor recover` reported a loss of shards whose records had been deleted |
 | [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
 | [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
 | [S3-3](S3-3.md) | Fixed | A full disk or a corrupt object removed the fence |
