@@ -77,8 +77,11 @@ and meanwhile a machine with 49 to 68% could not be marked.
 | Take the pressure from the upper quartile of the healthy nodes, without delay (kept) | [Two fifths fewer markings](where-the-time-goes.md#does-a-limit-that-follows-the-upper-quartile-stop-the-marking-in-bursts). Surplus nodes return faster in a large cluster, and are chosen by their stalls when they had load. |
 
 The next machines were faster, and showed the opposite case. The median stayed at 0 to 2%, so there was no pressure, and bursts of steal with 17 to 30% stalls filled the limit and
-then replaced each other: up to 263 markings in 45 s. The margin now grows from 20 to 32 points as the limit fills, and nodes that are down count toward the limit.
-The simulated fixed and moving sets above keep their write p99 of 8 and 24 ms.
+then replaced each other: up to 263 markings in 45 s. The margin now grows from 20 to 32 points as the limit fills.
+The simulated fixed and moving sets above keep their write p99 of 8 and 24 ms. At full size, one run then had 123 markings and 264 epochs, so the churn remains.
+
+Nodes that are down also counted toward the limit, because a zone failure had marked 62 nodes in 3 s. With that rule no node could be marked while a zone was down. In the next two zone
+failures, about 2,000 operations failed instead of none, and a machine that lost 2.6 cores kept its pgs. Those machines had more steal, so the cause is not proved, but the rule was removed.
 
 ## Costs
 

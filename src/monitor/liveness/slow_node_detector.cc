@@ -125,13 +125,8 @@ void SlowNodeDetector::update_statistics(Duration elapsed, const ClusterMap& map
     busy_percents.push_back(node.cpu->busy_percent);
     active_count += node.cpu->has_traffic;
   }
-  size_t slow_count = 0;
-  down_count_ = 0;
-  for (const NodeInfo& node : map.get_nodes()) {
-    const NodeLiveness liveness = map.get_liveness(node.id);
-    slow_count += liveness.is_in && liveness.is_slow;
-    down_count_ += liveness.is_in && !liveness.is_up;
-  }
+  const auto slow_count = std::ranges::count_if(
+      std::views::keys(evidence), [&](NodeId id) { return map.get_liveness(id).is_slow; });
   used_limit_share_ = std::min(1.0, static_cast<double>(slow_count) / get_max_count(0));
   if (stalled_percents.empty()) return;
   std::ranges::sort(stalled_percents);
@@ -264,11 +259,9 @@ bool SlowNodeDetector::can_add_node(const ClusterMap& map, SlowReasons slow_node
                   [](const auto& entry) { return entry.second == SlowReason::CpuStalls; });
   }
   slow_nodes[id] = reason;
-  // The other nodes already have the load of those that are down, and peer their pgs.
-  const size_t stall_limit = get_max_count(get_peak_pressure());
-  const size_t max_count =
-      std::max<size_t>(1, is_reported ? states_.size() * kMaxReportedPercent / 100
-                                      : stall_limit - std::min(stall_limit, down_count_));
+  const size_t max_count = is_reported
+                               ? std::max<size_t>(1, states_.size() * kMaxReportedPercent / 100)
+                               : get_max_count(get_peak_pressure());
   return slow_nodes.size() <= max_count && can_avoid_nodes(map, slow_nodes);
 }
 

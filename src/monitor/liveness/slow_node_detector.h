@@ -90,8 +90,6 @@ class SlowNodeDetector {
   double mean_upper_stalled_percent_ = 0;
   // The number of slow nodes over its limit without pressure, up to 1.
   double used_limit_share_ = 0;
-  // Of the nodes that are in.
-  size_t down_count_ = 0;
   Duration duration_since_surplus_return_{};
   // A decaying maximum of the median of CpuReport::stalled_percent less its lower quartile. Slow
   // nodes do not affect it, so it measures the noise of the reports.

@@ -116,13 +116,6 @@ TEST_F(SlowNodeTest, EachFurtherNodeNeedsMoreStalls) {
   EXPECT_LT(mark_slow(1), 700ms);
 }
 
-TEST_F(SlowNodeTest, NodesThatAreDownCountTowardTheLimit) {
-  kill_nodes_until_down({NodeId{11}});
-  for (const uint32_t id : {0, 1}) set_stalled_percent(id, 45);
-  simulation_.run_for(10s);
-  EXPECT_NE(is_slow(NodeId{0}), is_slow(NodeId{1}));
-}
-
 TEST_F(SlowNodeTest, FewerNodesAreMarkedWhileTheOthersAreBusy) {
   for (FakeNode* const node : nodes_) node->report.cpu->busy_percent = 85;
   simulation_.run_for(10s);
