@@ -174,7 +174,8 @@ Both therefore ran on 45 storage and 30 client machines first, once each, at com
 ### What do the changes gain at full size?
 
 The required figures are defined on setup F, where the tunnel costs five times as much for each operation as at a tenth of the size.
-[The manual](../docs/many-machines.md#results) has the latencies of commit 476eca68 and of 0.4. On the same machines, the 4 KiB probe had a p99 of 88 ms at 1,100,000 exchanges a
+[The manual](../docs/many-machines.md#results) has the `video` latencies of commit 476eca68 and of 0.4. For `video-real`, read p99 was 1,884, 1,835 and 2,081 ms, with 630, 628 and 3 failures, against
+434, 582 and 614 ms and none. On the same machines, the 4 KiB probe had a p99 of 88 ms at 1,100,000 exchanges a
 second, the equivalent of 800,000 operations. The 667 kB probe left 1.1% unanswered at 20,000. The limits above are still 2 and 2.25 times those rates.
 
 | Run | Nodes | Other | Steal | Idle, disk busy | Idle | Read / put in the node, ms | Read p99 of the median / 90% / last client machine, ms | Marked slow / down |
@@ -200,8 +201,24 @@ second, the equivalent of 800,000 operations. The 667 kB probe left 1.1% unanswe
   [The threshold now rises with the count](slow-nodes.md#bursts).
 - **The nodes' CPU time has not fallen,** although they log 8.6 MB a second on each machine instead of 15.6.
 - **Sends** are 1.56 for a `video-real` operation, against 1.82. A client makes only about 20 operations in such a run, so its start counts for about 0.2 of both.
-- **A zone failure** marked 62 nodes slow in its first 3 s, each a further change of members. Nodes that are down now count toward that limit.
+- **A zone failure** marked 62 nodes slow in its first 3 s, each a further change of members.
 
 ### Do the two corrections hold at full size?
 
-Open. The collapse needs a client machine that loses over half of its CPU time, and only setup F has had one in every run.
+The collapse needs a client machine that loses over half of its CPU time, and only setup F has had one in every run. Commit f9743372 therefore ran there again, with 8 to 19% steal.
+[The manual](../docs/many-machines.md#results) has the latencies. The 667 kB probe left 0.05% unanswered at 20,000.
+
+| `video-real` | Nodes | Other | Steal | Idle, disk busy | Idle | Read p99 of the median / 90% / last client machine, ms | Sends |
+|---|---|---|---|---|---|---|---|
+| f9743372 | 9% | 18% | 14% | 5% | 55% | 137 / 315 / 1,753 | 1.43 |
+| | 9% | 18% | 16% | 5% | 51% | 184 / 365 / 1,589 | 1.45 |
+| | 8% | 18% | 12% | 4% | 58% | 135 / 365 / 5,898 | 1.44 |
+| 0.4 | 7% | 18% | 17% | 3% | 54% | 303 / 1,262 / 24,117 | 2.02 |
+| | 9% | 19% | 19% | 4% | 50% | 401 / 1,360 / 14,680 | 1.92 |
+| | 8% | 18% | 11% | 3% | 60% | 205 / 533 / 1,704 | 2.01 |
+
+- **The receive window's correction held.** No operation failed, and this time 0.4 collapsed on its slowest client machines.
+- **The limit of slow nodes [did not](slow-nodes.md#bursts).** In the killed zone's run, the three remaining monitors also lost 0.3 to 2.2 cores, and writes waited for over 5 s during 6 s. After the cut-off,
+  about 150 operations a second failed for 14 s, on all client machines alike, so some pgs were stuck; the nodes' logs were not kept.
+- **Small operations fail in bursts at 800,000.** One `video` run had 11,745 failures within 6 s of the step to that rate, and one of 476eca68 had 2,233. Release 0.4 had none in its three runs.
+  Those in the measured window were all on one saturated client machine. The cause is unknown.
