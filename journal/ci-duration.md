@@ -53,3 +53,8 @@ of each request type.
 
 At commit 5010d98e, `.ci/run` took 1,560 s in a fresh clone on 32 cores, with the caches of the compiler and of clang-tidy mostly warm. The release build with its unit tests
 and seeds took 432 s, AddressSanitizer 580 s, ThreadSanitizer 186 s, and the cluster tests 362 s. A cold run was not measured.
+
+## Overlapping steps
+
+The longest test under AddressSanitizer ran alone for 155 s, and ThreadSanitizer used eight cores. The seeds and ThreadSanitizer now run beside that step. When most
+headers have changed, clang-tidy still ends last: about 25 minutes after the start, before the cluster tests.

@@ -80,6 +80,14 @@ The next machines were faster, and showed the opposite case. The median stayed a
 then replaced each other: up to 263 markings in 45 s. The margin now grows from 20 to 32 points as the limit fills.
 The simulated fixed and moving sets above keep their write p99 of 8 and 24 ms. At full size, one run then had 123 markings and 264 epochs, so the churn remains.
 
+On real processes, the moving set now misses its target of 3. These are write p99 over the healthy one, with the first table's setup but a window of 20 s, in which the set moves every 10 s.
+The growing margin is the likely cause of the difference, and was not measured by itself.
+
+| Alternating with | That commit | de48d0ea |
+|---|---|---|
+| 405c2df | 5.95, 6.07, 5.58 | 8.76, 7.47, 4.26 |
+| 77e3505f | 2.11, 6.68, 2.57 | 4.29, 6.56, 3.68 |
+
 Nodes that are down also counted toward the limit, because a zone failure had marked 62 nodes in 3 s. With that rule no node could be marked while a zone was down. In the next two zone
 failures, about 2,000 operations failed instead of none, and a machine that lost 2.6 cores kept its pgs. Those machines had more steal, so the cause is not proved, but the rule was removed.
 

@@ -1,5 +1,3 @@
-#include "store/read/record_cache.h"
-
 #include "unit/store/simulated_store_test.h"
 
 namespace reckon {
