@@ -1,3 +1,7 @@
+#include <cstddef>
+
+// This needs size_t.
+#include "store/read/record_cache.h"
 #include "unit/store/simulated_store_test.h"
 
 namespace reckon {
