@@ -1,6 +1,3 @@
-#include <cstddef>
-
-// This needs size_t.
 #include "store/read/record_cache.h"
 #include "unit/store/simulated_store_test.h"
 
