@@ -1,3 +1,4 @@
+import re
 import shlex
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -41,6 +42,12 @@ def test_publisher_stores_everything(cluster, gateway, options):
     assert cluster.get_object("index.m3u8").endswith(b"index19.ts\n#EXT-X-ENDLIST\n")
 
 
+def normalize_content(content):
+    """ffmpeg derives a DASH output's HLS dates from its start time, which differs between runs."""
+    return re.sub(rb"(?m)^(#EXT-X-PROGRAM-DATE-TIME:)\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}",
+                  rb"\1DATE", content).rstrip(b"\n")
+
+
 @pytest.mark.parametrize("playlist_name, options", [
     ("index.m3u8", "-master_pl_name master.m3u8 -b:v 50k -hls_flags independent_segments"),
     ("index.m3u8", "-hls_segment_type fmp4 -hls_playlist_type vod"),
@@ -66,7 +73,7 @@ def test_publisher_stores_each_file_that_ffmpeg_writes(cluster, gateway, tmp_pat
     result = publish_stream(cluster, gateway, "default/", *options, playlist_name=playlist_name)
     assert result == (0, set(expected))
     for name, content in expected.items():
-        assert cluster.get_object(name).rstrip(b"\n") == content.rstrip(b"\n"), name
+        assert normalize_content(cluster.get_object(name)) == normalize_content(content), name
 
 
 @pytest.mark.parametrize("playlist_name, options, segment_count", [
