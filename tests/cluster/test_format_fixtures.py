@@ -180,3 +180,27 @@ def test_killed_degraded_cluster_of_a_release_recovers(start_cluster, archive_na
                                     headers={"Authorization": f"Bearer {expected['token']}"})
     # The gateway checks the expiry time last, after the syntax and the signature.
     assert get_error_code(response) == "ExpiredToken"
+
+
+def test_killed_coded_pool_is_read_collected_and_repaired(start_cluster):
+    cluster = start_cluster("0.5.0-3a5d03f2-coded.tar.xz", cluster_type=RestoredCluster,
+                            monitor_count=1, node_count=8)
+    expected = json.loads((cluster.directory / "expected.json").read_text())
+    check_objects(cluster, expected)
+    assert not any(cluster.read_metric(node, "corrupt") for node in cluster.nodes)
+    check_new_writes(cluster, expected)
+
+    def has_only_live_shards():
+        # A survey makes the primaries list the garbage that predates their activations.
+        cluster.run_cli("node", "ok-to-stop", 0, expected_exit_code=None)
+        shard_count = sum(cluster.read_metric(node, "reckon_store_shards")
+                          for node in cluster.nodes)
+        return shard_count == 7 * expected["locator_count"]
+
+    wait_until(has_only_live_shards, "the collection of the replaced shards")
+    cluster.kill_daemons(cluster.daemons)
+    cluster.wipe_directories(cluster.nodes[:2])
+    cluster.run_launcher("start")
+    wait_until(has_only_live_shards, "the repair of the wiped nodes")
+    cluster.kill_daemons(cluster.nodes[2:4])
+    check_objects(cluster, expected)

@@ -276,6 +276,39 @@ class UndecidedFixtureWriter(FixtureWriter):
                 client.put("default", str(index), b"later", timeout=60)
 
 
+class CodedFixtureWriter(FixtureWriter):
+    """A 4+3 pool with shards in checkpoints and log tails, moved slots, and uncollected shards."""
+
+    node_count = 8
+    base_port = BASE_PORTS[-4]
+    start_arguments = ["--racks=8", "--set=store.checkpoint_interval=1MiB"]
+
+    def put_coded_objects(self, prefix):
+        for number in range(12):
+            self.put_object(f"coded/{prefix}/{number}", 5000 + number, "--metadata", "take=1")
+        self.put_object(f"coded/{prefix}/chunked", 6 * MIB + 5000)
+        self.put_object(f"coded/{prefix}/expiring", 300_000, "--expires-in=36500d")
+        coded_bytes = sum(entry["stat"]["size_bytes"]
+                          for entry in self.expected["objects"].values())
+        wait_until(lambda: self.cluster.query_json("pool", "list")[1]["coded_bytes"] == coded_bytes,
+                   f"{coded_bytes} coded bytes")
+
+    def write_directories(self):
+        cluster = self.cluster
+        cluster.run_cli("pool", "create", "coded", "--pgs=4", "--erasure-code=4+3",
+                        "--encode-after=0", "--min-coded-size=4KiB")
+        self.put_coded_objects("checkpoint")
+        cluster.run_cli("node", "drain", 7)
+        cluster.run_launcher("restart", "--node", *(node.id for node in cluster.nodes),
+                             "--set=store.checkpoint_interval=1GiB")
+        cluster.wait_until_healthy()
+        self.put_coded_objects("tail")
+        self.put_object("coded/checkpoint/0", 100)
+        self.delete_object("coded/tail/0")
+        # Of each prefix, 11 small objects, 7 chunks and the expiring object.
+        self.expected["locator_count"] = 2 * 19
+
+
 def select_member(member):
     return None if any(map(Path(member.name).match, EXCLUDED_PATTERNS)) else member
 
@@ -284,7 +317,8 @@ def main():
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("archive_path", help="must not exist")
     for option, writer_type in (("--degraded", DegradedFixtureWriter),
-                                ("--undecided", UndecidedFixtureWriter)):
+                                ("--undecided", UndecidedFixtureWriter),
+                                ("--coded", CodedFixtureWriter)):
         parser.add_argument(option, dest="writer_type", action="store_const", const=writer_type,
                             help=writer_type.__doc__)
     arguments = parser.parse_args()

@@ -4,12 +4,14 @@
 
 namespace reckon::simulation {
 
-ObjectClusterTest::ObjectClusterTest(uint64_t seed, uint32_t node_count)
+ObjectClusterTest::ObjectClusterTest(uint64_t seed, uint32_t node_count,
+                                     std::optional<CodingChange> coding)
     : cluster(
           seed,
-          [node_count] {
+          [&] {
             ClusterOptions options{.node_count = node_count};
             options.pool.pg_count = 32;
+            options.pool.coding = coding;
             options.client.chunk_size = kChunkSize;
             options.client.stream_upload_lifetime = kStreamLifetime;
             options.client.multipart_upload_lifetime = kMultipartLifetime;

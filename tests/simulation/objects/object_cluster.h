@@ -19,7 +19,8 @@ class ObjectClusterTest : public testing::Test {
   static constexpr ClusterTime::duration kStreamLifetime{10};
   static constexpr ClusterTime::duration kMultipartLifetime{120};
 
-  explicit ObjectClusterTest(uint64_t seed = 1, uint32_t node_count = ClusterOptions().node_count);
+  explicit ObjectClusterTest(uint64_t seed = 1, uint32_t node_count = ClusterOptions().node_count,
+                             std::optional<CodingChange> coding = std::nullopt);
 
   std::string generate_data(size_t size);
 
