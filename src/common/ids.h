@@ -14,7 +14,7 @@ struct TaggedInteger {
   static constexpr bool kHasFixedLayout = true;
   Integer value = 0;
 
-  friend auto operator<=>(TaggedInteger, TaggedInteger) = default;
+  friend constexpr auto operator<=>(TaggedInteger, TaggedInteger) = default;
 
   template <typename State>
   friend State AbslHashValue(State state, TaggedInteger id) {
@@ -67,7 +67,33 @@ struct PgId {
   // Returns the pg that a shard set belongs to, and a pg itself.
   constexpr PgId get_replica_pg() const { return {pool, index % (1U << kSlotShift)}; }
 
-  friend auto operator<=>(PgId, PgId) = default;
+  // The relatives of a shard set are shard sets of the same slot. Requires get_split_depth() > 0.
+  constexpr PgId get_parent() const {
+    return get_relative(get_hash_prefix() / 2, get_split_depth() - 1);
+  }
+  // These require get_hash_prefix() < 2^19.
+  constexpr PgId get_lower_child() const {
+    return get_relative(2 * get_hash_prefix(), get_split_depth() + 1);
+  }
+  constexpr PgId get_upper_child() const {
+    return get_relative(2 * get_hash_prefix() + 1, get_split_depth() + 1);
+  }
+  constexpr PgId get_relative(uint32_t hash_prefix, uint32_t split_depth) const {
+    return {pool, make(pool, hash_prefix, split_depth).index | index >> kSlotShift << kSlotShift};
+  }
+  // Returns whether one or more splits lead from this id to `other`.
+  constexpr bool is_ancestor_of(PgId other) const {
+    const uint32_t depth = get_split_depth();
+    return depth < other.get_split_depth() &&
+           *this == other.get_relative(other.get_hash_prefix() >> (other.get_split_depth() - depth),
+                                       depth);
+  }
+  // Returns whether the ids are equal, or one is an ancestor of the other.
+  constexpr bool overlaps(PgId other) const {
+    return *this == other || is_ancestor_of(other) || other.is_ancestor_of(*this);
+  }
+
+  friend constexpr auto operator<=>(PgId, PgId) = default;
 
   template <typename State>
   friend State AbslHashValue(State state, PgId id) {

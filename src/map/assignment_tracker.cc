@@ -108,7 +108,11 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
                                      previous_pool->replica_count != pool.replica_count)) {
       state.reset_placements(pool);
     }
-    if (needs_full_scan) state.last_members = LastMemberTable(pool);
+    if (needs_full_scan) {
+      state.last_members = LastMemberTable(pool);
+    } else if (previous_pool != nullptr && !have_same_pgs(*previous_pool, pool)) {
+      state.last_members.change_pgs(*previous_pool, pool);
+    }
     std::vector<PgId> affected_pgs;
     if (is_eligible) {
       for (const uint32_t ordinal : state.last_members.find_affected_pgs(failed_members)) {

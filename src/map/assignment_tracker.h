@@ -28,7 +28,8 @@ class AssignmentTracker {
 
   // Moves to `map`, which may skip epochs. Returns, sorted by pg, each pg whose replica set
   // contained or now contains the node and has changed, in its nodes, their order or a boot id.
-  // If the placement fields of a pool have changed, all its pgs count as changed.
+  // If the placement fields of a pool have changed, all its pgs count as changed. A split removes
+  // one pg and adds two.
   //
   // Places at most `max_placement_count` pgs. While has_pending_pgs(), the next call must have the
   // same `map`, and returns the next changes.

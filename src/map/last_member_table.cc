@@ -1,5 +1,8 @@
 #include "map/last_member_table.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace reckon {
 namespace {
 
@@ -16,6 +19,19 @@ LastMemberTable::LastMemberTable(const PoolInfo& pool)
     : replica_count_(pool.replica_count),
       slots_(get_pg_count(pool) * pool.replica_count, kEmptySlot),
       slot_counts_(1, slots_.size()) {}
+
+void LastMemberTable::change_pgs(const PoolInfo& previous_pool, const PoolInfo& pool) {
+  const std::vector<uint16_t> previous_slots =
+      std::exchange(slots_, std::vector(size_t{get_pg_count(pool)} * replica_count_, kEmptySlot));
+  for (uint32_t ordinal = 0; ordinal < get_pg_count(pool); ++ordinal) {
+    if (const auto previous_ordinal = find_pg_ordinal(previous_pool, get_pg_at(pool, ordinal))) {
+      std::copy_n(&previous_slots[size_t{*previous_ordinal} * replica_count_], replica_count_,
+                  &slots_[size_t{ordinal} * replica_count_]);
+    }
+  }
+  std::ranges::fill(slot_counts_, 0);
+  for (const uint16_t slot : slots_) ++slot_counts_[slot];
+}
 
 void LastMemberTable::set_members(uint32_t ordinal, const ReplicaSet& members) {
   for (size_t rank = 0; rank < replica_count_; ++rank) {

@@ -10,6 +10,9 @@ class LastMemberTable {
  public:
   explicit LastMemberTable(const PoolInfo& pool);
 
+  // Moves from the pgs of `previous_pool` to those of `pool`. A new pg has no members.
+  void change_pgs(const PoolInfo& previous_pool, const PoolInfo& pool);
+
   void set_members(uint32_t ordinal, const ReplicaSet& members);
 
   // Returns the sorted ordinals of the pgs that have a member in `failed_nodes`, or fewer members

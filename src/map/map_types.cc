@@ -21,6 +21,15 @@ Result<void> check_label(std::string_view field, std::string_view label) {
                     label.size(), kMaxLabelSize);
 }
 
+Result<void> validate_split(const PoolInfo& pool) {
+  RECKON_RETURN_IF_ERROR(check_range("target split depth", pool.target_split_depth,
+                                     uint64_t{pool.split_depth} + pool.is_splitting(),
+                                     std::countr_zero(kMaxPgCount)));
+  const uint64_t parent_count = uint64_t{pool.pg_count} << pool.split_depth;
+  RECKON_RETURN_IF_ERROR(check_range("split cursor", pool.split_cursor, 0, parent_count - 1));
+  return check_range("split limit", pool.split_limit, pool.split_cursor, parent_count);
+}
+
 Result<void> validate_pool(const PoolInfo& pool) {
   RECKON_RETURN_IF_ERROR(check_label("pool name", pool.name));
   RECKON_RETURN_IF_ERROR(check_range("replica count", pool.replica_count, 1, kMaxReplicaCount));
@@ -28,6 +37,7 @@ Result<void> validate_pool(const PoolInfo& pool) {
     return make_error(ErrorCode::InvalidArgument, "pg count is {}; it must be a power of two",
                       pool.pg_count);
   }
+  RECKON_RETURN_IF_ERROR(validate_split(pool));
   RECKON_RETURN_IF_ERROR(check_range("pool phase", static_cast<uint64_t>(pool.phase), 0,
                                      static_cast<uint64_t>(PoolPhase::Fencing)));
   const FailureDomain max_domain =
@@ -50,7 +60,7 @@ Result<void> validate_pools(const std::vector<PoolInfo>& pools, PoolId next_pool
       return make_error(ErrorCode::AlreadyExists, "pool {:?} already exists", pool.name);
     }
     previous_id = pool.id.value;
-    total_pg_count += pool.pg_count;
+    total_pg_count += uint64_t{pool.pg_count} << pool.target_split_depth;
   }
   return check_range("the pg count of all pools", total_pg_count, 0, kMaxPgCount);
 }

@@ -20,7 +20,7 @@ inline constexpr NodeId kMaxNodeId{65534};
 inline constexpr Epoch kMaxEpoch{uint64_t{1} << 48};
 inline constexpr size_t kMaxMonitorCount = 16;
 inline constexpr size_t kMaxPoolCount = 4096;
-// Summed over all pools.
+// Summed over all pools, at their target split depths.
 inline constexpr uint32_t kMaxPgCount = 1 << 20;
 // Applies to addresses and to the names of pools, zones, racks and hosts.
 inline constexpr size_t kMaxLabelSize = 255;
@@ -108,11 +108,24 @@ struct DomainConversion {
   friend bool operator==(const DomainConversion&, const DomainConversion&) = default;
 };
 
+// A change of a pool's replica count that is in progress.
+struct ReplicaCountChange {
+  // What the operator has set.
+  uint32_t target_count = 0;
+  // The step in progress: one more or less than PoolInfo::replica_count.
+  uint32_t next_count = 0;
+  // Bit n is set once the pgs that start in slice n of the key hashes have `next_count`. There are
+  // DomainConversion::kSliceCount slices.
+  uint16_t changed_slices = 0;
+
+  friend bool operator==(const ReplicaCountChange&, const ReplicaCountChange&) = default;
+};
+
 struct PoolInfo {
   static constexpr size_t kVersion1FieldCount = 5;
   PoolId id;
   std::string name;
-  // A power of two.
+  // At the pool's creation; a power of two. See get_pg_count() of pg_layout.h.
   uint32_t pg_count = 0;
   uint32_t replica_count = 3;
   // Placement uses get_failure_domain() of pg_layout.h.
@@ -135,6 +148,20 @@ struct PoolInfo {
   std::optional<PoolCoding> coding;
   // Feature level 5.
   std::optional<DomainConversion> conversion;
+  // Feature level 5, like all that follow. The monitors raise `target_split_depth` as needed.
+  bool is_autoscaled = false;
+  // The number of doublings that the monitors work toward; at least `split_depth`.
+  uint32_t target_split_depth = 0;
+  // The number of doublings that every pg has had. See journal/pg-split.md.
+  uint32_t split_depth = 0;
+  // The pgs of `split_depth` with a lower hash prefix have been replaced by their children.
+  uint32_t split_cursor = 0;
+  // The monitors are bound to advance `split_cursor` to this value, and not beyond it.
+  uint32_t split_limit = 0;
+  std::optional<ReplicaCountChange> replica_change;
+
+  // Returns whether the monitors have begun a doubling that some pg has not had.
+  bool is_splitting() const { return split_limit > 0; }
 
   // Returns whether any pg may use FailureDomain::Zone.
   bool uses_zones() const {
@@ -144,7 +171,8 @@ struct PoolInfo {
 
   // Returns the lowest client level that can place the pool's pgs, or 0 if any can.
   uint32_t get_client_level() const {
-    return uses_zones() || conversion ? kRelease05FeatureLevel : 0;
+    const bool is_reshaped = conversion || replica_change || target_split_depth > 0;
+    return uses_zones() || is_reshaped ? kRelease05FeatureLevel : 0;
   }
 
   friend bool operator==(const PoolInfo&, const PoolInfo&) = default;

@@ -70,7 +70,10 @@ uint64_t compute_log2(uint64_t value) {
 
 }  // namespace
 
-uint64_t make_pg_seed(PgId pg) { return mix_bits(uint64_t{pg.pool.value} << 32 | pg.index); }
+uint64_t make_pg_seed(PgId pg) {
+  while (pg.get_split_depth() > 0 && pg.get_hash_prefix() % 2 == 0) pg = pg.get_parent();
+  return mix_bits(uint64_t{pg.pool.value} << 32 | pg.index);
+}
 
 // A bijection, so two nodes never draw the same hash for a pg.
 uint32_t make_node_seed(NodeId id) {

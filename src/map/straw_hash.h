@@ -7,6 +7,7 @@
 
 namespace reckon {
 
+// A lower child has the seed of its parent, so half of a pool stays where it is in a doubling.
 uint64_t make_pg_seed(PgId pg);
 uint32_t make_node_seed(NodeId id);
 

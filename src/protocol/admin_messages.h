@@ -52,6 +52,9 @@ struct CreatePoolRequest {
   bool uses_default_failure_domain = false;
   // If absent, an existing pool of any coding matches.
   std::optional<CodingChange> coding;
+  // If absent, a pool without a `pg_count` is autoscaled where the cluster may split pgs, and an
+  // existing pool of either setting matches.
+  std::optional<bool> is_autoscaled;
 };
 
 // Succeeds once no node can serve the pool and its name is free. Fails with ConditionFailed if the
@@ -77,6 +80,10 @@ struct UpdatePoolRequest {
   ChangeOrigin origin;
   std::optional<CodingChange> coding;
   std::optional<FailureDomain> failure_domain;
+  // The count to split to. It turns autoscaling off, unless `is_autoscaled` is present.
+  std::optional<uint32_t> pg_count;
+  std::optional<bool> is_autoscaled;
+  std::optional<uint32_t> replica_count;
 
   bool is_valid() const { return failure_domain <= FailureDomain::Zone; }
 };

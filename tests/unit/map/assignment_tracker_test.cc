@@ -44,6 +44,21 @@ MapPointer change_conversions(const MapPointer& map) {
   return editor.build_map();
 }
 
+// Splits some pgs of each pool, or undoes a batch as a monitor cold start can.
+MapPointer change_split_cursors(const MapPointer& map) {
+  MapEditor editor(map);
+  std::ignore = editor.set_feature_level(kRelease05FeatureLevel);
+  RC_ASSERT(editor.raise_min_client_level(kRelease05FeatureLevel).has_value());
+  for (PoolInfo pool : map->get_pools()) {
+    if (get_completed_pg_count(pool) > 64) continue;
+    pool.target_split_depth = pool.split_depth + 1;
+    pool.split_limit = generate_index(get_completed_pg_count(pool) + 1);
+    advance_split_cursor(pool);
+    RC_ASSERT(editor.update_pool(pool).has_value());
+  }
+  return editor.build_map();
+}
+
 void check_trackers_from(MapPointer map) {
   MapPointer previous_map = make_empty_map({});
   std::map<NodeId, AssignmentTracker> trackers;
@@ -71,6 +86,7 @@ void check_trackers_from(MapPointer map) {
       map = apply_delta(map, generate_delta(map)).value();
     }
     if (generate_index(4) == 0) map = change_conversions(map);
+    if (generate_index(4) == 0) map = change_split_cursors(map);
   }
 }
 
@@ -150,6 +166,22 @@ TEST(AssignmentTracker, PlacesNoPgWhenANodeThatIsDownIsMarkedOut) {
   ASSERT_TRUE(editor.set_liveness({0}, liveness));
   EXPECT_TRUE(tracker.advance_map(editor.build_map()).empty());
   EXPECT_EQ(tracker.get_placement_count(), 32768);
+}
+
+TEST(AssignmentTracker, PlacesOnlyTheChildrenAndItsOwnPgsInASplit) {
+  const MapPointer map = make_synthetic_map({}).value();
+  AssignmentTracker tracker({0});
+  const size_t pg_count = tracker.advance_map(map).size();
+  MapEditor editor(map);
+  ASSERT_TRUE(editor.set_feature_level(kRelease05FeatureLevel));
+  ASSERT_TRUE(editor.raise_min_client_level(kRelease05FeatureLevel));
+  PoolInfo pool = map->get_pools().front();
+  pool.target_split_depth = 1;
+  pool.split_limit = 500;
+  advance_split_cursor(pool);
+  ASSERT_TRUE(editor.update_pool(pool));
+  tracker.advance_map(editor.build_map());
+  EXPECT_EQ(tracker.get_placement_count(), 32768 + 2 * 500 + pg_count);
 }
 
 TEST(AssignmentTracker, PlacesOnlyItsOwnPgsWhenNodesJoin) {
