@@ -197,7 +197,7 @@ Result<void> run_locate(Client& client, const ObjectArgument& object,
   const Result<ObjectLocation> location =
       client.locate(object.pool, object.key, {arguments.connection.timeout});
   RECKON_RETURN_IF_ERROR(location);
-  const std::string pg = fmt::format("{}.{}", location->pool_id, location->pg_index);
+  const std::string pg = fmt::format("{}", PgId{{location->pool_id}, location->pg_index});
   if (arguments.prints_json) {
     print_json({{"epoch", location->epoch}, {"pg", pg}, {"replicas", location->node_ids}});
   } else {

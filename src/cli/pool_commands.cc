@@ -6,6 +6,7 @@
 #include "config/quantity.h"
 #include "erasure/profile.h"
 #include "map/pg_layout.h"
+#include "map/split_rules.h"
 #include "map/zone_rules.h"
 
 namespace reckon {
@@ -32,6 +33,8 @@ struct SetArguments : AdminArguments {
   std::optional<std::string> protection;
   std::optional<std::string> quota;
   std::optional<std::string> failure_domain;
+  std::optional<uint32_t> pg_count;
+  std::optional<std::string> autoscaling;
   bool ignores_capacity = false;
   CodingArguments coding;
 };
@@ -89,6 +92,14 @@ Result<std::optional<CodingChange>> build_coding_change(AdminConnection& admin,
   RECKON_RETURN_IF_ERROR(map);
   RECKON_RETURN_IF_ERROR(check_supports_coding((*map)->get_settings()));
   return change;
+}
+
+// A leader of release 0.4 would ignore the request.
+Result<void> check_leader_can_split(AdminConnection& admin) {
+  const Result<MapPointer> map = admin.read_map();
+  RECKON_RETURN_IF_ERROR(map);
+  if ((*map)->get_feature_level() >= kRelease05FeatureLevel) return {};
+  return check_can_split_pgs(MapEditor(*map));
 }
 
 Result<void> run_pool_create(AdminConnection& admin, const CreateArguments& arguments) {
@@ -179,7 +190,7 @@ Result<void> check_conversion(AdminConnection& admin, const SetArguments& argume
 
 Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments) {
   if (!arguments.protection && !arguments.quota && !arguments.failure_domain &&
-      arguments.coding.is_empty()) {
+      !arguments.pg_count && !arguments.autoscaling && arguments.coding.is_empty()) {
     return make_error(ErrorCode::InvalidArgument,
                       "no setting to change; see `reckon pool set --help`");
   }
@@ -195,6 +206,12 @@ Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments)
   if (arguments.failure_domain) {
     request.failure_domain = parse_failure_domain(*arguments.failure_domain);
     RECKON_RETURN_IF_ERROR(check_conversion(admin, arguments, *current, *request.failure_domain));
+  }
+  request.pg_count = arguments.pg_count;
+  if (arguments.autoscaling) request.is_autoscaled = arguments.autoscaling == "on";
+  if (request.is_autoscaled == true ||
+      request.pg_count.value_or(get_target_pg_count(*current)) != get_target_pg_count(*current)) {
+    RECKON_RETURN_IF_ERROR(check_leader_can_split(admin));
   }
   const Result<PoolInfo> pool = admin.call_leader(request);
   RECKON_RETURN_IF_ERROR(pool);
@@ -232,6 +249,13 @@ void add_set_command(Command pool) {
   set.add_option("--quota", arguments.quota,
                  "Refuse puts once the objects total this size; 0 removes the quota")
       .set_value_name("SIZE");
+  set.add_option("--pgs", arguments.pg_count,
+                 "Split the pgs, in the background, until there are this many; a power of two. It "
+                 "turns autoscaling off, and cannot be undone")
+      .set_range(1, kMaxPgCount);
+  set.add_option("--autoscale", arguments.autoscaling,
+                 "Split the pgs as the pool's data, its load or the cluster grows")
+      .set_choices({"on", "off"});
   add_failure_domain_option(
       set, arguments.failure_domain,
       "Move the replicas, in the background, until they are in distinct ones");

@@ -121,10 +121,14 @@ Result<PoolInfo> MapEditor::get_pool(PoolId id) const {
   return make_error(ErrorCode::PoolNotFound, "pool id {} does not exist", id);
 }
 
-Result<void> MapEditor::update_pool(const PoolInfo& pool) {
-  RECKON_RETURN_IF_ERROR(get_pool(pool.id));
+Result<void> MapEditor::update_pool(const PoolInfo& pool) { return update_pools({&pool, 1}); }
+
+Result<void> MapEditor::update_pools(std::span<const PoolInfo> pools) {
   MapSettings settings = get_settings();
-  *std::ranges::find(settings.pools, pool.id, &PoolInfo::id) = pool;
+  for (const PoolInfo& pool : pools) {
+    RECKON_RETURN_IF_ERROR(get_pool(pool.id));
+    *std::ranges::lower_bound(settings.pools, pool.id, {}, &PoolInfo::id) = pool;
+  }
   return replace_settings(std::move(settings));
 }
 

@@ -35,6 +35,7 @@ class MapEditor {
   // These return ErrorCode::PoolNotFound for an unknown id.
   Result<PoolInfo> get_pool(PoolId id) const;
   Result<void> update_pool(const PoolInfo& pool);
+  Result<void> update_pools(std::span<const PoolInfo> pools);
   Result<void> delete_pool(PoolId id);
 
   Result<void> set_monitors(std::vector<MonitorInfo> monitors);

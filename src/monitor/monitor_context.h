@@ -36,8 +36,9 @@ struct MonitorContext {
   // Empty if this monitor leads or knows of no leader.
   Address get_remote_leader_address() const;
 
-  // Calls `visit(PgId, const PgRecord&)` for each pg of `map` that still exists. It yields often,
-  // so that heartbeats are not delayed, and a record may change before or after its visit.
+  // Calls `visit(PgId, const PgRecord&)` for each pg of the pools of `map` that still exist. It
+  // yields often, so that heartbeats are not delayed, and a record may change before or after its
+  // visit. Each key hash is visited once, in the pg that has it then, which `map` may lack.
   template <typename Function>
   Task<void> scan_pg_records(MapPointer map, Function visit,
                              ScanPriority priority = ScanPriority::Foreground) const {
@@ -56,14 +57,20 @@ struct MonitorContext {
     RECKON_COUNT_EVENT("monitor_pg_records_scanned");
     uint32_t visited_count = 0;
     for (const PoolInfo& pool : pools) {
-      for (const PgId pg : list_pg_ids(pool)) {
+      // The next hash is 0 again after the last pg.
+      uint64_t key_hash = 0;
+      do {
         if (++visited_count % kSliceSize == 0) {
           const Duration pause = pause_factor * (scheduler.get_time() - slice_start_time);
           co_await sleep_for(scheduler, std::clamp<Duration>(pause, 1us, kMaxPause));
           slice_start_time = scheduler.get_time();
         }
-        if (const PgRecord* record = state.get_pg_records().find_record(pg)) visit(pg, *record);
-      }
+        const PoolInfo* const current_pool = state.get_map()->find_pool(pool.id);
+        if (current_pool == nullptr) break;
+        const PgId pg = get_pg(*current_pool, key_hash);
+        key_hash = get_hash_range(*current_pool, pg).last + 1;
+        visit(pg, *state.get_pg_records().find_record(pg));
+      } while (key_hash != 0);
     }
   }
 };

@@ -49,6 +49,13 @@ struct FailureDetectorOptions {
   Duration node_state_save_interval = 10s;
 };
 
+struct SplitOptions {
+  // The pause before each batch of parents.
+  Duration batch_interval = 100ms;
+  // Bounds the time for which one batch holds the loop of the leader or of a node.
+  uint32_t max_batch_size = 2048;
+};
+
 struct MonitorOptions {
   MonitorId id;
   // If not 0, the monitor refuses the state of any other cluster.
@@ -93,6 +100,7 @@ struct MonitorOptions {
 
   FailureDetectorOptions failure_detector;
   SlowNodeOptions slow_nodes;
+  SplitOptions split;
   MapHistoryOptions map_history;
   // The monitor sets `id` and `seed_members`.
   paxos::Options paxos;

@@ -14,7 +14,7 @@ struct ReadSlotTablesRequest {
   static constexpr MessageType kType{330};
   static constexpr size_t kMaxPgCount = 512;
   // Omits a pg that has no table, or whose table has the known version. A pg has none until shortly
-  // after its pool has PoolInfo::coding, and none once the pool is deleted.
+  // after its pool has PoolInfo::coding, and none once it has split or the pool is deleted.
   using Reply = std::map<PgId, SlotTable>;
 
   // The version of each pg's table that the sender has, or 0. The keys are not shard sets.
@@ -26,7 +26,7 @@ struct ReadSlotTablesRequest {
 // For the leader, from a pg's primary. The reply is a table with a version above
 // `update.base_version`, whether or not the swap happened, so the request can be repeated. After
 // the errors of apply_slot_update() and PoolNotFound, no copy of the request can take effect. After
-// any other error it still can.
+// any other error it still can. NotFound means that the pg has split, before or after the update.
 struct UpdateSlotTableRequest {
   static constexpr MessageType kType{331};
   using Reply = SlotTable;

@@ -45,6 +45,13 @@ std::vector<ListFuture> send_requests(const MonitorContext& context, TaskScope& 
   return replies;
 }
 
+// Gives the cursor of each pg that has split to its descendants.
+void split_cursors(Cursors& cursors, const ClusterMap& map, PoolId pool) {
+  for (const auto& [pg_index, start_key] : std::exchange(cursors, {})) {
+    for (const PgId pg : list_current_pgs(map, {pool, pg_index})) cursors[pg.index] = start_key;
+  }
+}
+
 // Asks the member with `member_index` of each pg.
 Task<Result<void>> check_members(const MonitorContext& context, PoolInfo pool,
                                  size_t member_index) {
@@ -61,6 +68,7 @@ Task<Result<void>> check_members(const MonitorContext& context, PoolInfo pool,
           "whether they have objects; see `reckon status`",
           pool.name, cursors.size(), PgId{pool.id, cursors.begin()->first});
     }
+    split_cursors(cursors, *context.state.get_map(), pool.id);
     TaskScope scope;
     for (const ListFuture& future : send_requests(context, scope, pool.id, member_index, cursors)) {
       const Result<ListResult> reply = co_await future;

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "map/split_rules.h"
 #include "map/zone_rules.h"
 #include "monitor/pools/pg_limit.h"
 #include "monitor/slots/coding_rules.h"
@@ -24,13 +25,14 @@ Result<void> check_active(const StateDraft& draft, const PoolInfo& pool) {
 
 Result<void> check_pg_limit(const ClusterMap& map, std::vector<PoolInfo> pools,
                             const PoolInfo& new_pool) {
+  std::erase_if(pools, [&](const PoolInfo& pool) { return pool.name == new_pool.name; });
   pools.push_back(new_pool);
   const uint64_t pgs_per_node = estimate_pgs_per_node(map, pools);
   if (pgs_per_node <= kMaxPgsPerNode) return {};
   return make_error(ErrorCode::NoSpace,
                     "with the {} pgs of pool {:?}, a storage node would have {} pgs; the limit is "
                     "{}. Use fewer pgs, delete pools or add nodes",
-                    new_pool.pg_count, new_pool.name, pgs_per_node, kMaxPgsPerNode);
+                    get_target_pg_count(new_pool), new_pool.name, pgs_per_node, kMaxPgsPerNode);
 }
 
 Result<void> set_coding(const StateDraft& draft, PoolInfo& pool,
@@ -62,7 +64,7 @@ Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
     const bool has_same_coding = (pool->coding || !request.coding) &&
                                  set_coding(draft, requested, request.coding) && requested == *pool;
     if (!request.bucket && has_same_coding &&
-        (request.pg_count == 0 || pool->pg_count == request.pg_count) &&
+        (request.pg_count == 0 || get_target_pg_count(*pool) == request.pg_count) &&
         pool->replica_count == request.replica_count &&
         (pool->failure_domain == request.failure_domain ||
          (selects_domain && pool->failure_domain == FailureDomain::Zone))) {
@@ -92,6 +94,16 @@ Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
   return draft.get_map().get_pool(*id);
 }
 
+Result<void> change_pg_count(MapEditor& map, PoolInfo& pool, const UpdatePoolRequest& request) {
+  if (request.is_autoscaled.value_or(false)) RECKON_RETURN_IF_ERROR(check_can_split_pgs(map));
+  pool.is_autoscaled = request.is_autoscaled.value_or(pool.is_autoscaled && !request.pg_count);
+  if (!request.pg_count) return {};
+  const uint32_t former_count = get_target_pg_count(pool);
+  RECKON_RETURN_IF_ERROR(set_target_pg_count(map, pool, *request.pg_count));
+  if (*request.pg_count <= former_count) return {};
+  return check_pg_limit(*map.build_map(), map.get_settings().pools, pool);
+}
+
 Result<PoolInfo> update_pool(StateDraft& draft, const UpdatePoolRequest& request) {
   MapEditor map = draft.get_map();
   Result<PoolInfo> pool = map.get_pool(request.pool);
@@ -107,6 +119,7 @@ Result<PoolInfo> update_pool(StateDraft& draft, const UpdatePoolRequest& request
     RECKON_RETURN_IF_ERROR(change_failure_domain(map, *pool, *request.failure_domain));
   }
   RECKON_RETURN_IF_ERROR(set_coding(draft, *pool, request.coding));
+  RECKON_RETURN_IF_ERROR(change_pg_count(map, *pool, request));
   RECKON_RETURN_IF_ERROR(map.update_pool(*pool));
   draft.edit_map() = std::move(map);
   return pool;
@@ -146,9 +159,11 @@ Task<Result<PoolInfo>> PoolAdminService::handle_request(UpdatePoolRequest reques
   co_return co_await commit_pool_edit(
       changes_, request.origin,
       fmt::format(
-          "set pool {}{}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
+          "set pool {}{}{}{}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
           describe_setting("protected", request.is_protected),
           describe_setting("quota_bytes", request.quota_bytes),
+          describe_setting("pg_count", request.pg_count),
+          describe_setting("autoscale", request.is_autoscaled),
           request.failure_domain
               ? fmt::format(" failure_domain={}", format_failure_domain(*request.failure_domain))
               : "",

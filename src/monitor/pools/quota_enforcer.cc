@@ -188,9 +188,13 @@ Task<void> QuotaEnforcer::update_pool(PoolInfo pool, PoolUsage usage) {
 Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(MapPointer map) {
   if (pg_usage_.empty()) pg_usage_ = context_.state.get_pg_usage();
   const auto replies = co_await collect_samples(map);
+  map = context_.state.get_map();
+  split_usage_samples(pg_usage_, *map);
   std::map<PgId, PgUsage> lower_bounds;
   for (const SamplePgUsageRequest::Reply& samples : replies) {
     for (const auto& [pg, usage] : samples) {
+      const PoolInfo* const pool = map->find_pool(pg.pool);
+      if (pool == nullptr || !has_pg(*pool, pg)) continue;
       (usage.is_lower_bound ? lower_bounds[pg] : pg_usage_[pg.pool][pg.index]) = usage;
     }
   }

@@ -27,6 +27,19 @@ bool have_same_slot_targets(const ClusterMap& left, const ClusterMap& right) {
           }));
 }
 
+// Returns the pgs that splits have added to the coded pools since `previous`.
+std::vector<PgId> list_new_coded_pgs(const ClusterMap& previous, const ClusterMap& current) {
+  std::vector<PgId> pgs;
+  for (const PoolId id : list_coded_pools(current)) {
+    const PoolInfo& pool = *current.find_pool(id);
+    const PoolInfo* const previous_pool = previous.find_pool(id);
+    if (previous_pool == nullptr || have_same_pgs(*previous_pool, pool)) continue;
+    std::ranges::copy_if(list_pg_ids(pool), std::back_inserter(pgs),
+                         [&](PgId pg) { return !has_pg(*previous_pool, pg); });
+  }
+  return pgs;
+}
+
 }  // namespace
 
 SlotAssigner::SlotAssigner(const MonitorContext& context,
@@ -63,15 +76,21 @@ Task<void> SlotAssigner::assign_continuously() {
 void SlotAssigner::follow_map() {
   const MapPointer& map = context_.state.get_map();
   if (std::exchange(followed_map_, map) == map) return;
-  if (target_map_ && have_same_slot_targets(*target_map_, *map)) return;
+  const std::vector<PgId> new_pgs =
+      target_map_ ? list_new_coded_pgs(*target_map_, *map) : std::vector<PgId>();
+  const bool has_same_targets = target_map_ && have_same_slot_targets(*target_map_, *map);
+  if (has_same_targets && new_pgs.empty()) return;
   placers_.clear();
   target_map_ = map;
+  updated_pgs_.insert(new_pgs.begin(), new_pgs.end());
+  if (has_same_targets) return;
   // An interrupted scan continues where it was, so that frequent changes starve no pg.
   const PgId next_pg = unvisited_pgs_.empty() ? PgId{} : unvisited_pgs_.front();
   unvisited_pgs_.clear();
   for (const PoolId id : list_coded_pools(*map)) {
     std::ranges::copy(list_pg_ids(*map->find_pool(id)), std::back_inserter(unvisited_pgs_));
   }
+  std::ranges::sort(unvisited_pgs_);
   std::ranges::rotate(unvisited_pgs_, std::ranges::lower_bound(unvisited_pgs_, next_pg));
 }
 
@@ -95,7 +114,7 @@ std::vector<SlotAssignment> SlotAssigner::compute_next_batch() {
 std::optional<SlotTable> SlotAssigner::compute_next_table(PgId pg) {
   const ClusterMap& map = *target_map_;
   const PoolInfo* const pool = map.find_pool(pg.pool);
-  if (pool == nullptr || !pool->coding) return std::nullopt;
+  if (pool == nullptr || !pool->coding || !has_pg(*pool, pg)) return std::nullopt;
   const ErasureProfile profile = pool->coding->profile;
   const SlotTargets targets = placers_.try_emplace(pool->id, map, pool->failure_domain, profile)
                                   .first->second.compute_targets(pg);

@@ -76,13 +76,14 @@ Task<void> SlotService::announce_changes() {
     while (!co_await confirm_tables()) {
       co_await sleep_for(context_.scheduler, context_.options.confirmation_timeout);
     }
-    for (const auto& [pg, version, released_nodes] : changes) {
-      const PgRecord* const record = context_.state.get_pg_records().find_record(pg);
-      if (record == nullptr) continue;
-      for (const Member& member : record->writable.members) {
-        notifier_.add_change(member.node_id, pg, version);
+    for (const auto& [changed_pg, version, released_nodes] : changes) {
+      for (const PgId pg : list_current_pgs(*context_.state.get_map(), changed_pg)) {
+        const PgRecord& record = *context_.state.get_pg_records().find_record(pg);
+        for (const Member& member : record.writable.members) {
+          notifier_.add_change(member.node_id, pg, version);
+        }
+        for (const NodeId id : released_nodes) notifier_.add_change(id, pg, version);
       }
-      for (const NodeId id : released_nodes) notifier_.add_change(id, pg, version);
     }
   }
 }

@@ -70,15 +70,22 @@ void release_holders(PgRecord& record) {
 
 }  // namespace
 
-Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_records) {
+Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_records,
+                                                    const ClusterMap& map) {
   PgRecordTable table;
-  for (const auto& [pool, encodings] : encoded_records) {
+  for (const auto& [id, encodings] : encoded_records) {
+    const PoolInfo* const pool = map.find_pool(id);
+    if (pool == nullptr || get_pg_count(*pool) != encodings.size()) {
+      return make_error(ErrorCode::ProtocolError, "the {} pg records of pool {} do not fit the map",
+                        encodings.size(), id);
+    }
+    table.ordinals_.update_pool(*pool);
     for (const std::string& encoding : encodings) {
       Result<PgRecord> record = decode_stored<PgRecord>(Bytes::copy_from(encoding));
       RECKON_RETURN_IF_ERROR(record);
-      std::vector<PgRecord>& records = table.records_[pool];
+      std::vector<PgRecord>& records = table.records_[id];
       records.push_back(std::move(*record));
-      table.index_abandoned_stores({pool, static_cast<uint32_t>(records.size() - 1)});
+      table.index_abandoned_stores(get_pg_at(*pool, records.size() - 1));
     }
   }
   table.encoded_records_ = std::move(encoded_records);
@@ -87,20 +94,33 @@ Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_recor
 
 void PgRecordTable::update_pools(const ClusterMap& map) {
   const auto is_deleted = [&](const auto& entry) { return !map.find_pool(entry.first); };
+  ordinals_.erase_deleted_pools(map);
   std::erase_if(records_, is_deleted);
   std::erase_if(encoded_records_, is_deleted);
-  for (auto& [store_id, pgs] : abandoning_pgs_) std::erase_if(pgs, is_deleted);
+  const std::string default_encoding(encode_stored(PgRecord{}).view());
   for (const PoolInfo& pool : map.get_pools()) {
-    records_[pool.id].resize(get_pg_count(pool));
-    encoded_records_[pool.id].resize(get_pg_count(pool),
-                                     std::string(encode_stored(PgRecord{}).view()));
+    const auto encodings =
+        encoded_records_.try_emplace(pool.id, get_pg_count(pool), default_encoding);
+    ordinals_.update_pool(pool, records_[pool.id], encodings.first->second);
+  }
+  for (auto& [store_id, pgs] : abandoning_pgs_) {
+    std::erase_if(pgs, is_deleted);
+    for (auto& [id, pg] : pgs) pg = list_overlapping_pgs(*map.find_pool(id), pg).front();
   }
 }
 
 const PgRecord* PgRecordTable::find_record(PgId pg) const {
-  const auto pool = records_.find(pg.pool);
-  if (pool == records_.end() || pg.index >= pool->second.size()) return nullptr;
-  return &pool->second[pg.index];
+  const std::optional<uint32_t> ordinal = ordinals_.find_ordinal(pg);
+  return ordinal ? &records_.at(pg.pool)[*ordinal] : nullptr;
+}
+
+tl::unexpected<Error> PgRecordTable::make_unknown_pg_error(PgId pg) const {
+  return make_error(records_.contains(pg.pool) ? ErrorCode::NotFound : ErrorCode::PoolNotFound,
+                    "pg {} is not in the map of the monitors", pg);
+}
+
+PgRecord& PgRecordTable::get_record(PgId pg) {
+  return records_.at(pg.pool)[ordinals_.find_ordinal(pg).value()];
 }
 
 bool PgRecordTable::can_activate_pg(const ActivatePgRequest& request, const ClusterMap& map) const {
@@ -113,7 +133,7 @@ bool PgRecordTable::can_activate_pg(const ActivatePgRequest& request, const Clus
 
 void PgRecordTable::activate_pg(const ActivatePgRequest& request, const ClusterMap& map) {
   if (!can_activate_pg(request, map)) return;
-  PgRecord& record = records_[request.pg.pool][request.pg.index];
+  PgRecord& record = get_record(request.pg);
   ++record.version;
   if (!request.activation.is_writable(map.find_pool(request.pg.pool)->replica_count)) {
     record.read_only = request.activation;
@@ -127,7 +147,7 @@ void PgRecordTable::activate_pg(const ActivatePgRequest& request, const ClusterM
 
 void PgRecordTable::update_holder(const UpdateHolderRequest& request) {
   if (find_record(request.pg) == nullptr) return;
-  PgRecord& record = records_[request.pg.pool][request.pg.index];
+  PgRecord& record = get_record(request.pg);
   if (record.writable.id != request.activation || !record.writable.find_member(request.store_id)) {
     return;
   }
@@ -141,7 +161,7 @@ void PgRecordTable::update_holder(const UpdateHolderRequest& request) {
 
 void PgRecordTable::raise_purge_floor(const PurgeFloorChange& change) {
   if (find_record(change.pg) == nullptr) return;
-  PgRecord& record = records_[change.pg.pool][change.pg.index];
+  PgRecord& record = get_record(change.pg);
   if (record.writable.id != change.activation || record.purge_floor >= change.purge_floor) return;
   ++record.version;
   record.purge_floor = change.purge_floor;
@@ -151,7 +171,7 @@ void PgRecordTable::raise_purge_floor(const PurgeFloorChange& change) {
 void PgRecordTable::reset_pg(PgId pg, const ClusterMap& map) {
   const PgRecord* const record = find_record(pg);
   if (record == nullptr || !check_can_reset_pg(map, pg, *record)) return;
-  reset_pg_record(records_[pg.pool][pg.index]);
+  reset_pg_record(get_record(pg));
   encode_record(pg);
   index_abandoned_stores(pg);
 }
@@ -169,7 +189,7 @@ void PgRecordTable::index_abandoned_stores(PgId pg) {
 }
 
 void PgRecordTable::set_record(PgId pg, PgRecord record) {
-  records_[pg.pool][pg.index] = std::move(record);
+  get_record(pg) = std::move(record);
   encode_record(pg);
   index_abandoned_stores(pg);
 }
@@ -188,16 +208,16 @@ void PgRecordTable::skip_versions(uint64_t count) {
 
 void PgRecordTable::change_all_records(const std::function<void(PgRecord&)>& change_record) {
   for (auto& [pool, records] : records_) {
-    for (PgId pg{pool, 0}; pg.index < records.size(); ++pg.index) {
-      change_record(records[pg.index]);
-      encode_record(pg);
+    for (uint32_t ordinal = 0; ordinal < records.size(); ++ordinal) {
+      change_record(records[ordinal]);
+      encode_record(ordinals_.get_pg(pool, ordinal));
     }
   }
 }
 
 void PgRecordTable::encode_record(PgId pg) {
   const PgRecord& record = *find_record(pg);
-  std::string& encoding = encoded_records_[pg.pool][pg.index];
+  std::string& encoding = encoded_records_[pg.pool][ordinals_.find_ordinal(pg).value()];
   encoding.resize(get_stored_size(record));
   encode_stored_to(record, encoding.data());
 }

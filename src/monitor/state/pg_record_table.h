@@ -4,6 +4,7 @@
 #include <map>
 
 #include "map/feature_level.h"
+#include "monitor/state/pg_ordinals.h"
 #include "protocol/pg_record_messages.h"
 
 namespace reckon {
@@ -20,18 +21,22 @@ struct PurgeFloorChange {
 // and deterministic. The caller performs the lease wait of an activation.
 class PgRecordTable {
  public:
-  // The records of each pool, by pg index.
+  // The records of each pool, by ordinal.
   using Records = std::map<PoolId, std::vector<PgRecord>>;
   using EncodedRecords = std::map<PoolId, std::vector<std::string>>;
 
-  // Restores the result of get_encoded_records().
-  static Result<PgRecordTable> decode_records(EncodedRecords encoded_records);
+  // Restores the result of get_encoded_records() under `map`.
+  static Result<PgRecordTable> decode_records(EncodedRecords encoded_records,
+                                              const ClusterMap& map);
 
-  // Creates default records for the new pools of `map`, and drops those of deleted pools.
+  // Creates default records for the new pools of `map`, and drops those of deleted pools. The
+  // children of a split get copies of their parent's record.
   void update_pools(const ClusterMap& map);
 
   // Returns null for an unknown pg.
   const PgRecord* find_record(PgId pg) const;
+  // Returns NotFound if the pool exists, as for a pg that has split, and otherwise PoolNotFound.
+  tl::unexpected<Error> make_unknown_pg_error(PgId pg) const;
   const Records& get_records() const { return records_; }
   const EncodedRecords& get_encoded_records() const { return encoded_records_; }
 
@@ -57,10 +62,13 @@ class PgRecordTable {
   void skip_versions(uint64_t count);
 
  private:
+  // Requires a known pg.
+  PgRecord& get_record(PgId pg);
   void change_all_records(const std::function<void(PgRecord&)>& change_record);
   void encode_record(PgId pg);
   void index_abandoned_stores(PgId pg);
 
+  PgOrdinals ordinals_;
   Records records_;
   // Updated with each change, while the record is in the CPU cache, so that a snapshot does not
   // hold the event loop to encode them all (journal/monitor-load.md).

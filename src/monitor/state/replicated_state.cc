@@ -36,6 +36,33 @@ bool has_quota(const ClusterMap& map, PoolId pool) {
   return info != nullptr && info->quota_bytes > 0;
 }
 
+std::vector<PgId> list_current_pgs(const ClusterMap& map, PgId pg) {
+  const PoolInfo* const pool = map.find_pool(pg.pool);
+  if (pool == nullptr) return {};
+  return has_split(*pool, pg) ? list_overlapping_pgs(*pool, pg) : std::vector{pg};
+}
+
+void split_usage_samples(PgUsageTable& table, const ClusterMap& map) {
+  for (auto& [id, samples] : table) {
+    const PoolInfo* const pool = map.find_pool(id);
+    // The descendants of a pg have higher indexes, and so are visited later.
+    for (auto entry = samples.begin(); pool != nullptr && entry != samples.end();) {
+      const PgId pg{id, entry->first};
+      if (!has_split(*pool, pg)) {
+        ++entry;
+        continue;
+      }
+      PgUsage half = entry->second;
+      half.size_bytes /= 2;
+      half.overhead_bytes /= 2;
+      half.uncollected_bytes /= 2;
+      samples.try_emplace(pg.get_lower_child().index, half);
+      samples.try_emplace(pg.get_upper_child().index, half);
+      entry = samples.erase(entry);
+    }
+  }
+}
+
 ReplicatedState::ReplicatedState(MapHistoryOptions history_options)
     : history_options_(history_options), history_(history_options) {}
 
@@ -64,7 +91,9 @@ Result<void> ReplicatedState::apply_command(const MonitorCommand& command) {
 void ReplicatedState::apply_usage_samples(const PgUsageTable& samples) {
   for (const auto& [pool, pgs] : samples) {
     if (!has_quota(*get_map(), pool)) continue;
-    for (const auto& [index, usage] : pgs) pg_usage_[pool][index] = usage;
+    for (const auto& [index, usage] : pgs) {
+      if (has_pg(*get_map()->find_pool(pool), {pool, index})) pg_usage_[pool][index] = usage;
+    }
   }
 }
 
@@ -83,7 +112,12 @@ Result<void> ReplicatedState::apply_change(const StateChange& change) {
     change_log_.append_change(std::move(entry));
   }
   if (change.map_delta) RECKON_RETURN_IF_ERROR(apply_map_delta(*change.map_delta));
-  for (const PgId pg : change.reset_pgs) pg_records_.reset_pg(pg, *get_map());
+  for (const PgId pg : change.reset_pgs) {
+    // The same change may have split the pg.
+    for (const PgId current_pg : list_current_pgs(*get_map(), pg)) {
+      pg_records_.reset_pg(current_pg, *get_map());
+    }
+  }
   return {};
 }
 
@@ -104,6 +138,7 @@ Result<void> ReplicatedState::apply_map_delta(const MapDelta& delta) {
                   [&](const auto& entry) { return !get_map()->find_pool(entry.first); });
     std::erase_if(pg_usage_,
                   [&](const auto& entry) { return !has_quota(*get_map(), entry.first); });
+    split_usage_samples(pg_usage_, *get_map());
   }
   if (delta.retained_nodes) {
     std::erase_if(node_records_,
@@ -149,17 +184,22 @@ Bytes ReplicatedState::save_snapshot() const {
 Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
   Result<Snapshot> snapshot = decode_stored<Snapshot>(encoded);
   RECKON_RETURN_IF_ERROR(snapshot);
+  ReplicatedState state(history_options_);
+  RECKON_RETURN_IF_ERROR(state.history_.apply_update(snapshot->history));
+  const MapPointer map = state.get_map() ? state.get_map() : make_empty_map({});
   auto pg_records = decode_stored<PgRecordTable::EncodedRecords>(snapshot->pg_records)
-                        .and_then(PgRecordTable::decode_records);
+                        .and_then([&](PgRecordTable::EncodedRecords records) {
+                          return PgRecordTable::decode_records(std::move(records), *map);
+                        });
   RECKON_RETURN_IF_ERROR(pg_records);
   auto slot_tables = snapshot->slot_tables.empty()
                          ? SlotTableSet()
                          : decode_stored<SlotTableSet::EncodedTables>(snapshot->slot_tables)
-                               .and_then(SlotTableSet::decode_tables);
+                               .and_then([&](SlotTableSet::EncodedTables tables) {
+                                 return SlotTableSet::decode_tables(std::move(tables), *map);
+                               });
   RECKON_RETURN_IF_ERROR(slot_tables);
 
-  ReplicatedState state(history_options_);
-  RECKON_RETURN_IF_ERROR(state.history_.apply_update(snapshot->history));
   state.archive_ = MapArchive({std::move(snapshot->archive), std::move(snapshot->archived_deltas)});
   state.pg_records_ = std::move(*pg_records);
   state.slot_tables_ = std::move(*slot_tables);

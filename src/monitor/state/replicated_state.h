@@ -159,4 +159,10 @@ class ReplicatedState {
 // Returns false for a pool that is not in `map`.
 bool has_quota(const ClusterMap& map, PoolId pool);
 
+// Returns the descendants of `pg` if it has split, nothing if its pool is deleted, and else `pg`.
+std::vector<PgId> list_current_pgs(const ClusterMap& map, PgId pg);
+
+// Replaces the sample of each pg that has split by half of it for each child that has none.
+void split_usage_samples(PgUsageTable& table, const ClusterMap& map);
+
 }  // namespace reckon

@@ -39,9 +39,16 @@ Result<SlotTable> decode_table(std::string_view encoding, std::span<const SlotHo
 
 }  // namespace
 
-Result<SlotTableSet> SlotTableSet::decode_tables(EncodedTables encoded_tables) {
+Result<SlotTableSet> SlotTableSet::decode_tables(EncodedTables encoded_tables,
+                                                 const ClusterMap& map) {
   SlotTableSet set;
   for (const auto& [pool, encodings] : encoded_tables.pools) {
+    const PoolInfo* const info = map.find_pool(pool);
+    if (info == nullptr || get_pg_count(*info) != encodings.size()) {
+      return make_error(ErrorCode::ProtocolError,
+                        "the {} slot tables of pool {} do not fit the map", encodings.size(), pool);
+    }
+    set.ordinals_.update_pool(*info);
     std::vector<SlotTable>& tables = set.tables_[pool];
     for (const std::string_view encoding : encodings) {
       Result<SlotTable> table = decode_table(encoding, encoded_tables.holders);
@@ -58,19 +65,22 @@ Result<SlotTableSet> SlotTableSet::decode_tables(EncodedTables encoded_tables) {
 
 void SlotTableSet::update_pools(const ClusterMap& map) {
   const auto is_deleted = [&](const auto& entry) { return !map.find_pool(entry.first); };
+  ordinals_.erase_deleted_pools(map);
   std::erase_if(tables_, is_deleted);
   std::erase_if(encoded_tables_.pools, is_deleted);
   for (const PoolInfo& pool : map.get_pools()) {
     if (!pool.coding) continue;
-    tables_[pool.id].resize(get_pg_count(pool));
-    encoded_tables_.pools[pool.id].resize(get_pg_count(pool));
+    const bool has_new_pgs =
+        ordinals_.update_pool(pool, tables_[pool.id], encoded_tables_.pools[pool.id]);
+    // No node may get a child's table before the split is confirmed.
+    if (has_new_pgs && get_pg_count(pool) > pool.pg_count) ++change_count_;
   }
 }
 
 const SlotTable* SlotTableSet::find_table(PgId pg) const {
-  const auto pool = tables_.find(pg.pool);
-  if (pool == tables_.end() || pg.index >= pool->second.size()) return nullptr;
-  const SlotTable& table = pool->second[pg.index];
+  const std::optional<uint32_t> ordinal = ordinals_.find_ordinal(pg);
+  if (!ordinal) return nullptr;
+  const SlotTable& table = tables_.at(pg.pool)[*ordinal];
   return table.version > 0 ? &table : nullptr;
 }
 
@@ -89,6 +99,7 @@ void SlotTableSet::update_table(const UpdateSlotTableRequest& request,
 Result<SlotTable> SlotTableSet::compute_update(const UpdateSlotTableRequest& request,
                                                const PgRecordTable& records) const {
   const SlotTable* const table = find_table(request.pg);
+  if (records.find_record(request.pg) == nullptr) return records.make_unknown_pg_error(request.pg);
   if (table == nullptr) {
     return make_error(ErrorCode::PoolNotFound, "pg {} has no slot table", request.pg);
   }
@@ -96,10 +107,10 @@ Result<SlotTable> SlotTableSet::compute_update(const UpdateSlotTableRequest& req
 }
 
 void SlotTableSet::set_table(PgId pg, SlotTable table) {
-  const auto pool = tables_.find(pg.pool);
-  if (pool == tables_.end() || pg.index >= pool->second.size()) return;
-  encoded_tables_.pools[pg.pool][pg.index] = encode_table(table);
-  pool->second[pg.index] = std::move(table);
+  const std::optional<uint32_t> ordinal = ordinals_.find_ordinal(pg);
+  if (!ordinal) return;
+  encoded_tables_.pools[pg.pool][*ordinal] = encode_table(table);
+  tables_[pg.pool][*ordinal] = std::move(table);
   ++change_count_;
 }
 
@@ -121,11 +132,11 @@ std::string SlotTableSet::encode_table(const SlotTable& table) {
 
 void SlotTableSet::skip_versions(uint64_t count) {
   for (auto& [pool, tables] : tables_) {
-    for (PgId pg{pool, 0}; pg.index < tables.size(); ++pg.index) {
-      SlotTable& table = tables[pg.index];
+    for (uint32_t ordinal = 0; ordinal < tables.size(); ++ordinal) {
+      SlotTable& table = tables[ordinal];
       if (table.version == 0) continue;
       table.version += count;
-      set_table(pg, std::move(table));
+      set_table(ordinals_.get_pg(pool, ordinal), std::move(table));
     }
   }
 }

@@ -24,16 +24,17 @@ class SlotTableSet {
   struct EncodedTables {
     // Every store that has had a slot.
     std::vector<SlotHolder> holders;
-    // The tables of each coded pool, by pg index. A pg without a table has an empty string.
+    // The tables of each coded pool, by ordinal. A pg without a table has an empty string.
     std::map<PoolId, std::vector<std::string>> pools;
 
     bool empty() const { return pools.empty(); }
   };
 
-  // Restores the result of get_encoded_tables().
-  static Result<SlotTableSet> decode_tables(EncodedTables encoded_tables);
+  // Restores the result of get_encoded_tables() under `map`.
+  static Result<SlotTableSet> decode_tables(EncodedTables encoded_tables, const ClusterMap& map);
 
-  // Admits the pgs of the coded pools of `map`, and drops the tables of deleted pools.
+  // Admits the pgs of the coded pools of `map`, and drops the tables of deleted pools. The
+  // children of a split get copies of their parent's table.
   void update_pools(const ClusterMap& map);
 
   // Returns null if `pg` has no table.
@@ -45,8 +46,8 @@ class SlotTableSet {
   void assign_table(const SlotAssignment& assignment);
   // Has no effect if compute_update() fails.
   void update_table(const UpdateSlotTableRequest& request, const PgRecordTable& records);
-  // Returns the table that update_table() would set. Fails with PoolNotFound if there is none, and
-  // as apply_slot_update() does.
+  // Returns the table that update_table() would set. Fails for an unknown pg as `records` says,
+  // with PoolNotFound if there is no table, and as apply_slot_update() does.
   Result<SlotTable> compute_update(const UpdateSlotTableRequest& request,
                                    const PgRecordTable& records) const;
 
@@ -59,6 +60,7 @@ class SlotTableSet {
  private:
   std::string encode_table(const SlotTable& table);
 
+  PgOrdinals ordinals_;
   // Version 0 means no table.
   std::map<PoolId, std::vector<SlotTable>> tables_;
   // See PgRecordTable::encoded_records_.

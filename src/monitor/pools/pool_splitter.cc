@@ -1,0 +1,144 @@
+#include "monitor/pools/pool_splitter.h"
+
+#include "map/split_rules.h"
+
+namespace reckon {
+namespace {
+
+// A node then receives about six upper children at a time, each half as large as its other pgs.
+constexpr uint32_t kMovingChildrenPerNode = 2;
+constexpr uint32_t kMinSplitWindow = 4;
+
+bool needs_split(const PoolInfo& pool) {
+  return pool.split_depth < pool.target_split_depth && pool.phase == PoolPhase::Active;
+}
+
+}  // namespace
+
+PoolSplitter::PoolSplitter(const MonitorContext& context, EditQueue& edits,
+                           CommitConfirmer& confirmer, const ReturnConfirmer& returns,
+                           const LivenessService& liveness)
+    : context_(context), edits_(edits), confirmer_(confirmer, returns), liveness_(liveness) {
+  tasks_.spawn(run_splits());
+}
+
+Task<void> PoolSplitter::run_splits() {
+  while (true) {
+    // A store may have split in an epoch that a cold start has lost, so this never waits for the
+    // health of a pool.
+    co_await finish_batches();
+    co_await sleep_for(context_.scheduler, context_.options.split.batch_interval);
+    co_await begin_batches();
+  }
+}
+
+Task<void> PoolSplitter::begin_batches() {
+  const MapPointer map = context_.state.get_map();
+  std::erase_if(progress_, [&](const auto& entry) {
+    const PoolInfo* const pool = map->find_pool(entry.first);
+    return pool == nullptr || !needs_split(*pool);
+  });
+  const size_t pool_count = std::ranges::count_if(map->get_pools(), needs_split);
+  if (pool_count == 0 || !check_can_split_pgs(MapEditor(map))) co_return;
+  const uint32_t window = std::max<uint32_t>(
+      kMinSplitWindow, kMovingChildrenPerNode * map->get_nodes().size() / pool_count);
+  std::vector<PoolInfo> batches;
+  for (const PoolInfo& pool : map->get_pools()) {
+    if (!needs_split(pool) || pool.split_cursor < pool.split_limit) continue;
+    const uint32_t limit = select_split_limit(*map, pool, window);
+    if (limit > pool.split_cursor) batches.emplace_back(pool).split_limit = limit;
+  }
+  if (batches.empty()) co_return;
+  // If an edit fails, the next round repeats it.
+  std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    std::vector<PoolInfo> pools;
+    for (const PoolInfo& batch : batches) {
+      Result<PoolInfo> pool = draft.get_map().get_pool(batch.id);
+      if (!pool || !needs_split(*pool) || !have_same_pgs(*pool, batch)) continue;
+      pool->split_limit = std::max(pool->split_limit, batch.split_limit);
+      pools.push_back(std::move(*pool));
+    }
+    return draft.edit_map().update_pools(pools);
+  });
+}
+
+Task<void> PoolSplitter::finish_batches() {
+  std::vector<PoolInfo> batches;
+  std::ranges::copy_if(context_.state.get_map()->get_pools(), std::back_inserter(batches),
+                       [](const PoolInfo& pool) { return pool.split_cursor < pool.split_limit; });
+  if (batches.empty()) co_return;
+  // A store cannot undo a split, so no cold start may release the monitors from the limit.
+  if (!co_await confirmer_.confirm_commits()) {
+    RECKON_COUNT_EVENT("monitor_split_limit_unconfirmed");
+    co_return;
+  }
+  std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    std::vector<PoolInfo> pools;
+    for (const PoolInfo& batch : batches) {
+      Result<PoolInfo> pool = draft.get_map().get_pool(batch.id);
+      if (!pool || !have_same_pgs(*pool, batch) || pool->split_limit != batch.split_limit) continue;
+      RECKON_COUNT_EVENT("monitor_split_cursor_advanced");
+      for (uint32_t prefix = pool->split_cursor; prefix < pool->split_limit; ++prefix) {
+        progress_[pool->id].moving_children.push_back(
+            PgId::make(pool->id, prefix, pool->split_depth).get_upper_child());
+      }
+      advance_split_cursor(*pool);
+      pools.push_back(std::move(*pool));
+    }
+    return draft.edit_map().update_pools(pools);
+  });
+}
+
+uint32_t PoolSplitter::select_split_limit(const ClusterMap& map, const PoolInfo& pool,
+                                          uint32_t window) {
+  const PgRecordTable& records = context_.state.get_pg_records();
+  const SlotTableSet& tables = context_.state.get_slot_tables();
+  PoolProgress& progress = progress_[pool.id];
+  std::erase_if(progress.moving_children, [&](PgId pg) {
+    const PgRecord* const record = records.find_record(pg);
+    return record == nullptr || !is_moving_data(map, pg, *record, tables.find_table(pg));
+  });
+  progress.obstacle.reset();
+  // Every batch costs two epochs, so none begins for a few parents.
+  if (progress.moving_children.size() > window / 2) return pool.split_cursor;
+
+  const auto is_full = [&](NodeId id) {
+    const auto* const heartbeat = liveness_.get_detector().find_heartbeat(id);
+    return heartbeat != nullptr && heartbeat->report.usage.is_full && map.get_liveness(id).is_up;
+  };
+  const uint32_t batch_size = std::min<uint32_t>(window - progress.moving_children.size(),
+                                                 context_.options.split.max_batch_size);
+  const uint32_t max_limit = std::min(get_completed_pg_count(pool), pool.split_cursor + batch_size);
+  for (uint32_t prefix = pool.split_cursor; prefix < max_limit; ++prefix) {
+    const PgId pg = PgId::make(pool.id, prefix, pool.split_depth);
+    progress.obstacle =
+        find_split_obstacle(map, pg, *records.find_record(pg), tables.find_table(pg), is_full);
+    if (progress.obstacle) return prefix;
+  }
+  return max_limit;
+}
+
+std::vector<std::string> PoolSplitter::describe_progress() const {
+  constexpr size_t kMaxLineCount = 10;
+  std::vector<std::string> lines;
+  for (const PoolInfo& pool : context_.state.get_map()->get_pools()) {
+    if (!needs_split(pool)) continue;
+    if (lines.size() == kMaxLineCount) {
+      lines.emplace_back("more pools are splitting; see `reckon pool list`");
+      break;
+    }
+    std::string& line =
+        lines.emplace_back(fmt::format("pool {:?} is splitting, and has {} of {} pgs", pool.name,
+                                       get_pg_count(pool), get_target_pg_count(pool)));
+    const auto progress = progress_.find(pool.id);
+    if (progress == progress_.end()) continue;
+    if (const std::optional<SplitObstacle> obstacle = progress->second.obstacle) {
+      line += fmt::format("; that waits while pg {} {}",
+                          PgId::make(pool.id, pool.split_cursor, pool.split_depth),
+                          describe_split_obstacle(*obstacle));
+    }
+  }
+  return lines;
+}
+
+}  // namespace reckon
