@@ -45,6 +45,8 @@ reckon_add_rule_tests(witness_quorum "" MEMBER_WITNESSES RETURN_CONFIRMATION UNA
                       ACTIVATION_CONFIRMATION)
 reckon_add_model_test(witness_quorum shared_hosts holds WITH_SHARED_HOSTS)
 reckon_add_rule_tests(witness_quorum WITH_SHARED_HOSTS WITNESS_HOSTS MOVE_CONFIRMATION)
+reckon_add_model_test(witness_quorum count_change holds WITH_COUNT_CHANGE)
+reckon_add_rule_tests(witness_quorum WITH_COUNT_CHANGE FORMER_COUNT)
 
 set(two_replicas NODES=3 FAULTY_NODES=3 REPLICAS=2 MAP_CHANGES=2 ATTEMPTS=2 WRITES=1 RESTARTS=1
                  DISK_FAULTS=1 BACKUPS=0)
@@ -52,13 +54,20 @@ set(three_replicas NODES=4 FAULTY_NODES=4 REPLICAS=3 MAP_CHANGES=2 ATTEMPTS=1 WR
                    DISK_FAULTS=2 BACKUPS=0)
 set(restored_backup NODES=3 FAULTY_NODES=1 REPLICAS=2 MAP_CHANGES=2 ATTEMPTS=2 WRITES=2 RESTARTS=2
                     DISK_FAULTS=1 BACKUPS=1)
-foreach(bounds two_replicas three_replicas)
+set(count_change NODES=2 FAULTY_NODES=2 REPLICAS=2 MAP_CHANGES=3 COUNT_CHANGES=2 ATTEMPTS=2 WRITES=1
+                 RESTARTS=1 DISK_FAULTS=0 BACKUPS=0)
+foreach(bounds two_replicas three_replicas count_change)
   reckon_add_model_test(peering ${bounds} holds ${${bounds}})
 endforeach()
 reckon_add_rule_tests(peering "${two_replicas}" LEASE_WAIT SEAL_ON_SKIPPED_EPOCH PENDING_CHECK
                       UNDECIDED_KEYS SEAL_CHECK_IN_APPEND BOOT_CHECK_IN_SEAL
                       BOOT_CHECK_IN_CONFIRMATION STAGED_KEY_CHECK MEMBERSHIP_CHECK_IN_READ)
 reckon_add_rule_tests(peering "${restored_backup}" STATE_CHECK ACTIVATION_CHECK)
+reckon_add_rule_tests(peering "${count_change}" COUNT_CHECK_IN_SWAP)
+
+reckon_add_model_test(replica_count current_rules holds)
+reckon_add_rule_tests(replica_count "" HISTORY_BEFORE_RELEASE TARGET_CONFIRMATION MEMBER_CHECK
+                      COPY_CHECK TARGET_CHECK_AT_COMMIT)
 
 reckon_add_model_test(pg_reset current_rules holds)
 reckon_add_rule_tests(pg_reset "" CHECK_AT_COMMIT VERSION_JUMP PURGE_FLOOR RETURN_CHECK RECORD_GUARD)

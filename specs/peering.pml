@@ -9,13 +9,18 @@
 
 #include "macros.pml"
 
+#ifndef COUNT_CHANGES
+#define COUNT_CHANGES 0
+#endif
+
 #define EPOCHS (MAP_CHANGES + 2)
 /* Attempt 0 means "none", and attempt 1 is the activation that serves at the start. */
 #define SLOTS (ATTEMPTS + 2)
 
 #define ID(a) (attempt[a].epoch * 8 + (a))
 #define MEMBERS(a) map[attempt[a].epoch].members
-#define IS_WRITABLE(a) (COUNT(MEMBERS(a)) == REPLICAS)
+#define REPLICA_COUNT(a) map[attempt[a].epoch].replica_count
+#define IS_WRITABLE(a) (COUNT(MEMBERS(a)) == REPLICA_COUNT(a))
 #define WRITABLE(record) (IS_WRITABLE(record) -> (record) : attempt[record].predecessor)
 #define START_AFTER(a) (IS_WRITABLE(a) -> attempt[a].tail_end : attempt[a].tail_start)
 #define IS_PRIMARY(members, n) (((members) & (BIT((n) + 1) - 1)) == BIT(n))
@@ -27,7 +32,8 @@ mtype = { Sealing, Staging, Won };
 typedef Map {
   byte up_nodes;
   byte members;
-  bool changes_members /* Including a member's boot id. */
+  byte replica_count;
+  bool changes_members /* Including a member's boot id, and the replica count. */
 }
 
 /* The entries in (committed, log_end] are pending, and belong to `activation`. */
@@ -75,7 +81,8 @@ Attempt attempt[SLOTS];
 byte current_epoch = 1;
 byte current_record = 1;
 byte attempt_count = 2;
-byte restart_count, disk_fault_count, backup_count, write_count;
+byte replica_count = REPLICAS;
+byte restart_count, disk_fault_count, backup_count, write_count, count_change_count;
 
 /* History, for the properties only. A client may have seen any entry that any store committed. */
 byte highest_commit;
@@ -217,16 +224,18 @@ inline apply_record(n, r) {
   fi
 }
 
-/* The replica set is the first REPLICAS nodes that are up. */
+/* The replica set is the first `replica_count` nodes that are up. */
 inline publish_map(new_up_nodes, restarted_nodes) {
   map[current_epoch + 1].up_nodes = new_up_nodes;
   current_epoch++;
   node_set = 0;
   for (i : 0 .. NODES - 1) {
-    node_set = node_set | (HAS(map[current_epoch].up_nodes, i) && COUNT(node_set) < REPLICAS) << i
+    node_set = node_set | (HAS(map[current_epoch].up_nodes, i) && COUNT(node_set) < replica_count) << i
   }
   map[current_epoch].members = node_set;
-  map[current_epoch].changes_members = node_set != map[current_epoch - 1].members || node_set & restarted_nodes
+  map[current_epoch].replica_count = replica_count;
+  map[current_epoch].changes_members = node_set != map[current_epoch - 1].members ||
+    node_set & restarted_nodes || replica_count != map[current_epoch - 1].replica_count
 }
 
 inline restart(n) {
@@ -247,6 +256,13 @@ inline copy_store(source, destination) {
   destination.stages = source.stages
 }
 
+inline change_replica_count(new_count) {
+  count_change_count++;
+  replica_count = new_count;
+  publish_map(map[current_epoch].up_nodes, 0)
+}
+
+#define CAN_CHANGE_COUNT(n) (n == 0 && CAN_CHANGE_MAP(n) && count_change_count < COUNT_CHANGES)
 #define CAN_CHANGE_MAP(n) (n < FAULTY_NODES && current_epoch < EPOCHS - 1)
 #define CAN_RESTART(n) (CAN_CHANGE_MAP(n) && restart_count < RESTARTS)
 #define CAN_DAMAGE_DISK(n) (CAN_RESTART(n) && disk_fault_count < DISK_FAULTS)
@@ -260,6 +276,8 @@ end:
   do
   /* The monitors mark the node down or up, whether or not it runs. */
   :: d_step { CAN_CHANGE_MAP(n) -> publish_map(map[current_epoch].up_nodes ^ BIT(n), 0) }
+  :: d_step { CAN_CHANGE_COUNT(n) && replica_count > 1 -> change_replica_count(replica_count - 1) }
+  :: d_step { CAN_CHANGE_COUNT(n) && replica_count <= NODES -> change_replica_count(replica_count + 1) }
   :: d_step {
       node[n].epoch < current_epoch ->
       node[n].epoch++;
@@ -426,6 +444,9 @@ end:
   :: d_step {
       attempt[a].phase == Staging && attempt[a].replied == MEMBERS(a) &&
       attempt[a].expected == current_record && ID(a) > ID(current_record) &&
+#ifndef WITHOUT_COUNT_CHECK_IN_SWAP
+      REPLICA_COUNT(a) == replica_count &&
+#endif
       MEMBERS(a) == map[current_epoch].members ->
 #ifndef WITHOUT_LEASE_WAIT
       /* The request arrived in the attempt's epoch at the earliest. No other lease ever expires. */
@@ -438,10 +459,10 @@ end:
       attempt[a].sealed = 0;
       current_record = a;
       if
-      :: IS_WRITABLE(a) ->
+      :: COUNT(MEMBERS(a)) == replica_count ->
         last = attempt[a].predecessor;
         /* The new activation has every committed entry, and only entries of its predecessor. */
-        assert(attempt[a].tail_end >= highest_commit);
+        assert(START_AFTER(a) >= highest_commit);
         assert(attempt[a].tail_end <= MAX(attempt[last].sent_end, attempt[last].tail_end));
         final_end[last] = attempt[a].tail_end
       :: else
@@ -455,6 +476,7 @@ init {
   atomic {
     map[1].up_nodes = BIT(NODES) - 1;
     map[1].members = BIT(REPLICAS) - 1;
+    map[1].replica_count = REPLICAS;
     attempt[1].phase = Won;
     attempt[1].epoch = 1;
     for (n : 0 .. NODES - 1) {

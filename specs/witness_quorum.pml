@@ -11,7 +11,7 @@
 #include "macros.pml"
 
 #define NODES 6
-#define REPLICAS 2
+#define REPLICAS replica_count
 #define ALL_NODES (BIT(NODES) - 1)
 #define SIZE(nodes) (COUNT(nodes) + HAS(nodes, 5))
 #define IS_IN_RACK(nodes, rack) (((nodes) & ~(3 << 2 * (rack))) == 0)
@@ -22,6 +22,16 @@
 #define HOST_COUNT(nodes) (SIZE(nodes) - (((nodes) & 3) == 3 && !has_moved) - (((nodes) & 12) == 12))
 #else
 #define HOST_COUNT(nodes) SIZE(nodes)
+#endif
+
+/* With WITH_COUNT_CHANGE, it changes between 2 and 3. */
+byte replica_count = 2;
+/* The highest count of an earlier map that a cold start could still recover, or 0. */
+byte former_count;
+#ifdef WITHOUT_FORMER_COUNT
+#define SUFFICIENT_COUNT REPLICAS
+#else
+#define SUFFICIENT_COUNT MAX(REPLICAS, former_count)
 #endif
 
 bool has_moved;
@@ -76,7 +86,7 @@ byte absent_nodes = ALL_NODES;
 
 /* Half of all nodes confirm a commit, and so do nodes on R hosts whose own return is confirmed. */
 #define CAN_CONFIRM(nodes) \
-  (2 * SIZE(nodes) == NODES || REPORTER_COUNT(nodes) == REPLICAS && CAN_ACTIVATE(nodes))
+  (2 * SIZE(nodes) == NODES || REPORTER_COUNT(nodes) == SUFFICIENT_COUNT && CAN_ACTIVATE(nodes))
 
 /* The steps that concern one set of nodes, in the runs whose cold start succeeds. */
 proctype run_subset(byte nodes) {
@@ -98,7 +108,11 @@ end:
 #endif
     }
 #endif
-  :: d_step { ARE_ABSENT(nodes) && CAN_CONFIRM(nodes) -> returned_nodes = 0 }
+  :: d_step { ARE_ABSENT(nodes) && CAN_CONFIRM(nodes) -> returned_nodes = 0; former_count = 0 }
+#ifdef WITH_COUNT_CHANGE
+  :: d_step { nodes == 0 && replica_count == 2 -> replica_count = 3 }
+  :: d_step { nodes == 0 && replica_count == 3 -> replica_count = 2; former_count = 3 }
+#endif
 #ifndef WITH_ABSENT_RACK
   :: d_step { nodes == 0 -> has_small_pool = !has_small_pool }
 #endif
@@ -111,12 +125,13 @@ end:
 #endif
       has_small_pool && ARE_ABSENT(nodes) -> assert(!has_forked)
     }
-  /* An activation commits, and its members witness it. */
+  /* An activation commits, and its members witness it. Too few members need a confirmation too. */
   :: d_step {
 #ifndef WITHOUT_MEMBER_WITNESSES
       ARE_ABSENT(nodes) &&
 #endif
-      SIZE(nodes) == REPLICAS && CAN_ACTIVATE(nodes) && IS_PLACED(nodes) -> assert(!has_forked)
+      SIZE(nodes) == REPLICAS && REPLICAS == SUFFICIENT_COUNT && CAN_ACTIVATE(nodes) &&
+      IS_PLACED(nodes) -> assert(!has_forked)
     }
   /* The cold start will recover the current map, and tolerate the absence of `nodes`. */
   :: d_step {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "config/quantity.h"
+#include "map/pg_layout.h"
 
 namespace reckon {
 namespace {
@@ -10,7 +11,13 @@ namespace {
 const char* get_pool_state_name(const PoolInfo& pool) {
   if (pool.phase != PoolPhase::Active) return "deleting";
   if (pool.has_reached_quota) return "full";
-  return pool.conversion ? "converting" : "active";
+  return pool.conversion || pool.replica_change ? "converting" : "active";
+}
+
+std::string format_replica_count(const PoolInfo& pool) {
+  return pool.replica_change
+             ? fmt::format("{} -> {}", pool.replica_count, pool.replica_change->target_count)
+             : fmt::to_string(pool.replica_count);
 }
 
 }  // namespace
@@ -58,6 +65,7 @@ Json make_pool_json(const PoolInfo& pool) {
           {"name", pool.name},
           {"pg_count", pool.pg_count},
           {"replica_count", pool.replica_count},
+          {"target_replica_count", get_target_replica_count(pool)},
           {"failure_domain", format_failure_domain(pool.failure_domain)},
           {"protected", pool.is_protected},
           {"quota_bytes", pool.quota_bytes > 0 ? Json(pool.quota_bytes) : Json()},
@@ -81,7 +89,7 @@ std::vector<TableRow> make_pool_table(std::span<const PoolInfo> pools) {
   if (has_coded_pool) rows[0].emplace_back("ERASURE CODE");
   for (const PoolInfo& pool : pools) {
     rows.push_back({pool.name, fmt::to_string(pool.id.value), fmt::to_string(pool.pg_count),
-                    fmt::to_string(pool.replica_count),
+                    format_replica_count(pool),
                     std::string(format_failure_domain(pool.failure_domain)),
                     pool.is_protected ? "on" : "off",
                     pool.quota_bytes > 0 ? format_approximate_size(pool.quota_bytes) : "-",

@@ -186,8 +186,12 @@ Result<void> check_stop_preview(const NodeListing& listing, const PgSummary& pgs
                       pgs.get_count(PgState::Blocked), pgs.get_count(PgState::ReadOnly), cause);
   }
   if (!pgs.needed_nodes.empty()) {
+    const char* const remainder = pgs.min_spare_slot_count == 0 ? "no spare shard"
+                                  : pgs.min_copy_count == 1U
+                                      ? "one copy"
+                                      : "no copy, once a pool has its lower replica count,";
     return make_error(ErrorCode::Unsafe, "stopping {} would leave {} of some data{}", nodes,
-                      pgs.min_spare_slot_count == 0 ? "no spare shard" : "one copy", cause);
+                      remainder, cause);
   }
   return {};
 }

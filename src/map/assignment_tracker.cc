@@ -100,17 +100,14 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
     const bool is_same_pool = previous_pool != nullptr && *previous_pool == pool;
     if (!has_node_changed && is_same_pool) continue;
     PoolState& state = entry->second;
-    const bool needs_full_scan =
-        (have_zones_changed && pool.uses_zones()) ||
-        (previous_pool != nullptr && !have_same_placement(*previous_pool, pool));
-    // Each activation then ends, even with the same members.
-    if (previous_pool != nullptr && (previous_pool->pg_count != pool.pg_count ||
-                                     previous_pool->replica_count != pool.replica_count)) {
+    const bool needs_full_scan = have_zones_changed && pool.uses_zones();
+    if (previous_pool != nullptr && previous_pool->pg_count != pool.pg_count) {
+      // Each activation then ends, even with the same members.
       state.reset_placements(pool);
-    }
-    if (needs_full_scan) {
+    } else if (needs_full_scan) {
       state.last_members = LastMemberTable(pool);
-    } else if (previous_pool != nullptr && !have_same_pgs(*previous_pool, pool)) {
+    } else if (previous_pool != nullptr && (!have_same_pgs(*previous_pool, pool) ||
+                                            !have_same_placement(*previous_pool, pool))) {
       state.last_members.change_pgs(*previous_pool, pool);
     }
     std::vector<PgId> affected_pgs;
@@ -161,14 +158,16 @@ void AssignmentTracker::place_pg(const ClusterMap& map, PgId pg, PoolState& stat
                                  std::vector<PgAssignment>& changes) {
   ++placement_count_;
   const ReplicaSet replica_set = compute_replica_set(map, pg);
-  const std::optional<uint32_t> ordinal = find_pg_ordinal(*map.find_pool(pg.pool), pg);
-  if (is_eligible_ && ordinal) state.last_members.set_members(*ordinal, replica_set);
+  const PoolInfo& pool = *map.find_pool(pg.pool);
+  const std::optional<uint32_t> ordinal = find_pg_ordinal(pool, pg);
+  const uint32_t replica_count = ordinal ? get_replica_count(pool, pg) : 0;
+  if (is_eligible_ && ordinal) state.last_members.set_members(*ordinal, replica_set, replica_count);
 
   if (!absl::c_linear_search(replica_set, node_id_)) {
     if (state.memberships.erase(pg) > 0) changes.push_back({pg, replica_set});
     return;
   }
-  Membership membership{replica_set, {}};
+  Membership membership{replica_set, {}, replica_count};
   for (const NodeId id : replica_set) membership.boot_ids.push_back(map.get_liveness(id).boot_id);
   if (std::exchange(state.memberships[pg], membership) != membership) {
     changes.push_back({pg, replica_set});

@@ -27,9 +27,9 @@ class AssignmentTracker {
   explicit AssignmentTracker(NodeId node_id);
 
   // Moves to `map`, which may skip epochs. Returns, sorted by pg, each pg whose replica set
-  // contained or now contains the node and has changed, in its nodes, their order or a boot id.
-  // If the placement fields of a pool have changed, all its pgs count as changed. A split removes
-  // one pg and adds two.
+  // contained or now contains the node and has changed, in its nodes, their order, a boot id or
+  // the replica count. If PoolInfo::pg_count has changed, all pgs of the pool count as changed. A
+  // split removes one pg and adds two.
   //
   // Places at most `max_placement_count` pgs. While has_pending_pgs(), the next call must have the
   // same `map`, and returns the next changes.
@@ -44,6 +44,8 @@ class AssignmentTracker {
   struct Membership {
     ReplicaSet replica_set;
     absl::InlinedVector<BootId, kMaxReplicaCount> boot_ids;
+    // Decides whether the same nodes are writable.
+    uint32_t replica_count = 0;
 
     friend bool operator==(const Membership&, const Membership&) = default;
   };

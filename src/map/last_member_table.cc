@@ -16,28 +16,37 @@ uint16_t encode_slot(NodeId id) {
 }  // namespace
 
 LastMemberTable::LastMemberTable(const PoolInfo& pool)
-    : replica_count_(pool.replica_count),
-      slots_(get_pg_count(pool) * pool.replica_count, kEmptySlot),
+    : slots_per_pg_(get_max_replica_count(pool)),
+      slots_(size_t{get_pg_count(pool)} * slots_per_pg_, kEmptySlot),
       slot_counts_(1, slots_.size()) {}
 
 void LastMemberTable::change_pgs(const PoolInfo& previous_pool, const PoolInfo& pool) {
-  const std::vector<uint16_t> previous_slots =
-      std::exchange(slots_, std::vector(size_t{get_pg_count(pool)} * replica_count_, kEmptySlot));
+  const LastMemberTable previous = std::exchange(*this, LastMemberTable(pool));
   for (uint32_t ordinal = 0; ordinal < get_pg_count(pool); ++ordinal) {
-    if (const auto previous_ordinal = find_pg_ordinal(previous_pool, get_pg_at(pool, ordinal))) {
-      std::copy_n(&previous_slots[size_t{*previous_ordinal} * replica_count_], replica_count_,
-                  &slots_[size_t{ordinal} * replica_count_]);
+    const PgId pg = get_pg_at(pool, ordinal);
+    const std::optional<uint32_t> previous_ordinal = find_pg_ordinal(previous_pool, pg);
+    if (!previous_ordinal ||
+        get_failure_domain(previous_pool, pg) != get_failure_domain(pool, pg) ||
+        get_replica_count(previous_pool, pg) != get_replica_count(pool, pg)) {
+      continue;
+    }
+    for (uint32_t rank = 0; rank < slots_per_pg_; ++rank) {
+      slots_[ordinal * slots_per_pg_ + rank] =
+          previous.slots_[*previous_ordinal * previous.slots_per_pg_ +
+                          std::min(rank, previous.slots_per_pg_ - 1)];
     }
   }
-  std::ranges::fill(slot_counts_, 0);
+  slot_counts_.assign(previous.slot_counts_.size(), 0);
   for (const uint16_t slot : slots_) ++slot_counts_[slot];
 }
 
-void LastMemberTable::set_members(uint32_t ordinal, const ReplicaSet& members) {
-  for (size_t rank = 0; rank < replica_count_; ++rank) {
-    uint16_t& slot = slots_[ordinal * replica_count_ + rank];
+void LastMemberTable::set_members(uint32_t ordinal, const ReplicaSet& members,
+                                  uint32_t replica_count) {
+  for (uint32_t rank = 0; rank < slots_per_pg_; ++rank) {
+    uint16_t& slot = slots_[ordinal * slots_per_pg_ + rank];
     --slot_counts_[slot];
-    slot = rank < members.size() ? encode_slot(members[rank]) : kEmptySlot;
+    const uint32_t member_index = std::min(rank, replica_count - 1);
+    slot = member_index < members.size() ? encode_slot(members[member_index]) : kEmptySlot;
     if (slot >= slot_counts_.size()) slot_counts_.resize(slot + 1);
     ++slot_counts_[slot];
   }
@@ -59,7 +68,7 @@ std::vector<uint32_t> LastMemberTable::find_affected_pgs(
   std::vector<uint32_t> ordinals;
   for (uint32_t slot_index = 0; slot_index < slots_.size(); ++slot_index) {
     if (!is_failed[slots_[slot_index]]) continue;
-    const uint32_t ordinal = slot_index / replica_count_;
+    const uint32_t ordinal = slot_index / slots_per_pg_;
     if (ordinals.empty() || ordinals.back() != ordinal) ordinals.push_back(ordinal);
   }
   return ordinals;

@@ -44,7 +44,7 @@ Result<void> check_same_history(const ClusterMap& map, const MapDelta& delta) {
 Result<void> check_pools_unchanged(const ClusterMap& map, const MapDelta& delta) {
   if (!delta.settings) return {};
   const auto get_fixed_fields = [](const PoolInfo& pool) {
-    return std::tie(pool.name, pool.pg_count, pool.replica_count, pool.version_floor);
+    return std::tie(pool.name, pool.pg_count, pool.version_floor);
   };
   for (const PoolInfo& pool : delta.settings->pools) {
     const PoolInfo* known_pool = map.find_pool(pool.id);

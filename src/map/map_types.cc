@@ -38,6 +38,11 @@ Result<void> validate_pool(const PoolInfo& pool) {
                       pool.pg_count);
   }
   RECKON_RETURN_IF_ERROR(validate_split(pool));
+  if (const std::optional<ReplicaCountChange>& change = pool.replica_change) {
+    for (const uint32_t count : {change->next_count, change->target_count}) {
+      RECKON_RETURN_IF_ERROR(check_range("replica count", count, 1, kMaxReplicaCount));
+    }
+  }
   RECKON_RETURN_IF_ERROR(check_range("pool phase", static_cast<uint64_t>(pool.phase), 0,
                                      static_cast<uint64_t>(PoolPhase::Fencing)));
   const FailureDomain max_domain =

@@ -11,17 +11,6 @@
 namespace reckon {
 namespace {
 
-size_t count_eligible_hosts(const ClusterMap& map, Eligibility eligibility) {
-  std::set<std::pair<std::string_view, std::string_view>> hosts;
-  for (const NodeInfo& node : map.get_nodes()) {
-    // A slow node returns as soon as a pool needs it.
-    if (node.weight > 0 &&
-        (map.is_eligible(node.id, eligibility) || map.get_liveness(node.id).is_slow))
-      hosts.emplace(node.rack, node.host);
-  }
-  return hosts.size();
-}
-
 void add_movement(MovementEstimate& estimate, std::span<const NodeId> old_ids,
                   std::span<const NodeId> new_ids) {
   estimate.replica_count += new_ids.size();
@@ -55,13 +44,24 @@ Result<void> check_slot_target_count(const ClusterMap& before, const ClusterMap&
 
 }  // namespace
 
+size_t count_eligible_hosts(const ClusterMap& map, Eligibility eligibility) {
+  std::set<std::pair<std::string_view, std::string_view>> hosts;
+  for (const NodeInfo& node : map.get_nodes()) {
+    // A slow node returns as soon as a pool needs it.
+    if (node.weight > 0 &&
+        (map.is_eligible(node.id, eligibility) || map.get_liveness(node.id).is_slow))
+      hosts.emplace(node.rack, node.host);
+  }
+  return hosts.size();
+}
+
 MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& after) {
   MovementEstimate estimate;
   for (const PoolInfo& pool : after.get_pools()) {
     if (before.find_pool(pool.id) == nullptr) continue;
     for (const PgId pg : list_pg_ids(pool)) {
       const ReplicaSet new_members = compute_target_set(after, pg);
-      if (new_members.size() < pool.replica_count) ++estimate.undersized_pg_count;
+      if (new_members.size() < get_replica_count(pool, pg)) ++estimate.undersized_pg_count;
       add_movement(estimate, compute_target_set(before, pg), new_members);
     }
     if (!pool.coding) continue;
@@ -79,7 +79,7 @@ Result<void> check_host_count(const ClusterMap& before, const ClusterMap& after)
     const size_t host_count = count_eligible_hosts(after, eligibility);
     if (host_count >= count_eligible_hosts(before, eligibility)) continue;
     for (const PoolInfo& pool : after.get_pools()) {
-      if (host_count >= pool.replica_count || pool.phase == PoolPhase::Fencing) continue;
+      if (host_count >= get_max_replica_count(pool) || pool.phase == PoolPhase::Fencing) continue;
       return make_error(
           ErrorCode::Unsafe, "pool {:?} would have fewer hosts than replicas; {} first", pool.name,
           eligibility == Eligibility::In ? "add nodes" : "start the nodes that are down");

@@ -7,6 +7,9 @@
 namespace reckon {
 
 // Counts of pg replicas on one node. Here a shard set counts as a replica.
+// Returns how many hosts could have a replica. Slow nodes count.
+size_t count_eligible_hosts(const ClusterMap& map, Eligibility eligibility);
+
 struct NodeMovement {
   uint64_t count_after = 0;
   uint64_t received_count = 0;

@@ -1,5 +1,6 @@
 #include "map/pg_layout.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace reckon {
@@ -18,6 +19,12 @@ namespace {
 bool is_possible_pg(const PoolInfo& pool, PgId pg) {
   const uint64_t pg_count = uint64_t{pool.pg_count} << pg.get_split_depth();
   return pg.pool == pool.id && pg_count <= kMaxPgCount && pg.get_hash_prefix() < pg_count;
+}
+
+// Returns whether `slices` has the bit of the slice in which the hash range of `pg` starts.
+bool is_in_slices(const PoolInfo& pool, PgId pg, uint16_t slices) {
+  constexpr uint64_t kSliceSize = UINT64_MAX / DomainConversion::kSliceCount + 1;
+  return (slices >> (get_hash_range(pool, pg).first / kSliceSize) & 1) != 0;
 }
 
 }  // namespace
@@ -58,16 +65,37 @@ bool have_same_pgs(const PoolInfo& left, const PoolInfo& right) {
 }
 
 FailureDomain get_failure_domain(const PoolInfo& pool, PgId pg) {
-  if (!pool.conversion) return pool.failure_domain;
-  constexpr uint64_t kSliceSize = UINT64_MAX / DomainConversion::kSliceCount + 1;
-  const uint64_t slice = get_hash_range(pool, pg).first / kSliceSize;
-  return (pool.conversion->pending_slices >> slice & 1) != 0 ? pool.conversion->former_domain
-                                                             : pool.failure_domain;
+  return pool.conversion && is_in_slices(pool, pg, pool.conversion->pending_slices)
+             ? pool.conversion->former_domain
+             : pool.failure_domain;
+}
+
+uint32_t get_replica_count(const PoolInfo& pool, PgId pg) {
+  return pool.replica_change && is_in_slices(pool, pg, pool.replica_change->changed_slices)
+             ? pool.replica_change->next_count
+             : pool.replica_count;
+}
+
+uint32_t get_target_replica_count(const PoolInfo& pool) {
+  return pool.replica_change ? pool.replica_change->target_count : pool.replica_count;
+}
+
+uint32_t get_min_replica_count(const PoolInfo& pool) {
+  const std::optional<ReplicaCountChange>& change = pool.replica_change;
+  return change ? std::min({pool.replica_count, change->next_count, change->target_count})
+                : pool.replica_count;
+}
+
+uint32_t get_max_replica_count(const PoolInfo& pool) {
+  const std::optional<ReplicaCountChange>& change = pool.replica_change;
+  return change ? std::max({pool.replica_count, change->next_count, change->target_count})
+                : pool.replica_count;
 }
 
 bool have_same_placement(const PoolInfo& left, const PoolInfo& right) {
   return left.pg_count == right.pg_count && left.replica_count == right.replica_count &&
-         left.failure_domain == right.failure_domain && left.conversion == right.conversion;
+         left.failure_domain == right.failure_domain && left.conversion == right.conversion &&
+         left.replica_change == right.replica_change;
 }
 
 }  // namespace reckon

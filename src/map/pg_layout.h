@@ -95,6 +95,15 @@ bool have_same_pgs(const PoolInfo& left, const PoolInfo& right);
 // Differs from `pool.failure_domain` for a pg that awaits its conversion.
 FailureDomain get_failure_domain(const PoolInfo& pool, PgId pg);
 
+// Differs from `pool.replica_count` for some pgs during a PoolInfo::replica_change.
+uint32_t get_replica_count(const PoolInfo& pool, PgId pg);
+
+// Returns the replica count that the operator has set.
+uint32_t get_target_replica_count(const PoolInfo& pool);
+// These return the bounds of the counts that the pgs of `pool` have until they reach that target.
+uint32_t get_min_replica_count(const PoolInfo& pool);
+uint32_t get_max_replica_count(const PoolInfo& pool);
+
 // Returns whether two versions of a pool place each pg that both have alike, on any nodes.
 bool have_same_placement(const PoolInfo& left, const PoolInfo& right);
 

@@ -42,7 +42,7 @@ ReplicaSet place_pg(const ClusterMap& map, PgId pg, Eligibility eligibility) {
   const PoolInfo* pool = map.find_pool(pg.pool);
   if (pool == nullptr || !has_pg(*pool, pg) || pool->phase == PoolPhase::Fencing) return {};
 
-  const uint32_t replica_count = pool->replica_count;
+  const uint32_t replica_count = get_replica_count(*pool, pg);
   const uint32_t rack_count = std::min(replica_count, map.get_rack_count(eligibility));
   const auto run_passes = [&, domain = get_failure_domain(*pool, pg)](ReplicaSelector& selector) {
     return (domain != FailureDomain::Zone ||

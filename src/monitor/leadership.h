@@ -9,8 +9,8 @@
 #include "monitor/admin/status_service.h"
 #include "monitor/liveness/registration_service.h"
 #include "monitor/pg_records/pg_record_service.h"
-#include "monitor/pools/domain_converter.h"
 #include "monitor/pools/pool_admin_service.h"
+#include "monitor/pools/pool_converter.h"
 #include "monitor/slots/slot_service.h"
 
 namespace reckon {
@@ -31,7 +31,7 @@ struct Leadership {
         changes(context, edits, confirmer),
         pool_admin(context, changes),
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
-        domain_converter(context, edits, liveness),
+        pool_converter(context, edits, confirmer, liveness),
         pg_resets(context, changes),
         status(context, liveness, returns, commits, pool_deleter, pool_admin.get_quotas()),
         node_admin(context, changes, liveness),
@@ -53,7 +53,7 @@ struct Leadership {
   ChangeExecutor changes;
   PoolAdminService pool_admin;
   PoolDeleter pool_deleter;
-  DomainConverter domain_converter;
+  PoolConverter pool_converter;
   PgResetService pg_resets;
   StatusService status;
   NodeAdminService node_admin;

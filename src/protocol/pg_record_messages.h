@@ -21,6 +21,7 @@ struct ReadPgRecordRequest {
 //   - the record's latest activation is `expected_activation`, and `activation.id` is higher;
 //   - the purge floor is `expected_purge_floor`, under which the members staged;
 //   - `activation.members` is the replica set under the current map, with its store and boot ids;
+//   - `replica_count` is R under that map, because the members staged for that count;
 //   - for each member of the record's activations that is not in `sealed_members`, every lease that
 //     names an epoch below the one current when this request arrived has expired.
 // With fewer than R members the activation is read-only, and only `PgRecord::read_only` changes.
@@ -41,6 +42,8 @@ struct ActivatePgRequest {
   std::vector<RangeSet> member_ranges;
   std::vector<Member> sealed_members;
   Sequence expected_purge_floor = 0;
+  // Feature level 5. With 0, the swap happens only while the pool's replica count is not changing.
+  uint32_t replica_count = 0;
 
   bool is_valid() const {
     return !activation.members.empty() && member_ranges.size() == activation.members.size();

@@ -42,10 +42,6 @@ SlotSet list_permitted_slots(const ClusterMap& map, FailureDomain domain, const 
   return is_domain_full || preference == SlotPreference::SameDomain ? domain_slots : ~SlotSet();
 }
 
-size_t get_min_shard_count(const SlotTable& table, size_t replica_count) {
-  return table.profile.data_count + replica_count - 1;
-}
-
 SlotSet list_complete_slots(const SlotTable& table) {
   SlotSet slots;
   for (size_t index = 0; index < table.slots.size(); ++index) {
@@ -152,6 +148,10 @@ Result<SlotTable> apply_slot_update(SlotTable table, const PgRecord& record,
   }
   ++table.version;
   return table;
+}
+
+size_t get_min_shard_count(const SlotTable& table, size_t replica_count) {
+  return table.profile.data_count + replica_count - 1;
 }
 
 bool can_commit_locator(const SlotTable& table, SlotSet acknowledged_slots, size_t replica_count) {

@@ -76,6 +76,9 @@ struct SlotUpdate {
 Result<SlotTable> apply_slot_update(SlotTable table, const PgRecord& record,
                                     const SlotUpdate& update);
 
+// Returns k+R-1.
+size_t get_min_shard_count(const SlotTable& table, size_t replica_count);
+
 // Returns whether a locator may commit once the current holders of `acknowledged_slots` have its
 // shards on disk: those of every complete slot, and at least k+R-1.
 bool can_commit_locator(const SlotTable& table, SlotSet acknowledged_slots, size_t replica_count);

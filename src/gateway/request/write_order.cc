@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include "gateway/request/object_writing.h"
+#include "map/pg_layout.h"
 #include "protocol/tombstone_age.h"
 
 namespace reckon::gateway {
@@ -102,7 +103,7 @@ Task<Result<ObservedVersion>> WriteOrder::read_initial_version() {
 Task<void> WriteOrder::ask_members_for_age() {
   const MapPointer map = request_.services.client.get_map();
   const PoolInfo* const pool = map->find_pool(request_.bucket.pool);
-  const size_t member_count = pool == nullptr ? 0 : pool->replica_count;
+  const size_t member_count = pool == nullptr ? 0 : get_max_replica_count(*pool);
   for (size_t index = 0; index < member_count && !is_initial_version_earlier_; ++index) {
     const Duration delay = request_.services.loop.get_time() - initial_version_->reply_time;
     const Result<ObservedVersion> version = co_await observe_version(

@@ -4,6 +4,7 @@
 
 #include "map/placement.h"
 #include "map/placement_warnings.h"
+#include "map/replica_count_change.h"
 #include "map/slot_placer.h"
 #include "monitor/admin/copy_survey.h"
 #include "monitor/admin/zone_warnings.h"
@@ -185,6 +186,25 @@ std::vector<std::string> list_slow_node_warnings(const ReplicatedState& state,
   return warnings;
 }
 
+std::string describe_replica_change(const PoolInfo& pool) {
+  return fmt::format(
+      "pool {:?} is changing its replica count to {}, so some data has only {}; {} of {} slices "
+      "of its pgs have been set to {}, and the next waits for their copies, for space and for as "
+      "many hosts",
+      pool.name, get_target_replica_count(pool), get_min_replica_count(pool),
+      count_finished_slices(pool), DomainConversion::kSliceCount, get_step_replica_count(pool));
+}
+
+// Returns whether a lower replica count is about to leave all members of `pg` among `node_ids`.
+bool will_keep_only_nodes(const ClusterMap& map, PgId pg, const std::set<NodeId>& node_ids) {
+  const PoolInfo& pool = *map.find_pool(pg.pool);
+  if (!pool.replica_change) return false;
+  const ReplicaSet members = compute_replica_set(map, pg);
+  return members.size() > get_target_replica_count(pool) &&
+         std::all_of(members.begin(), members.begin() + get_target_replica_count(pool),
+                     [&](NodeId id) { return node_ids.contains(id); });
+}
+
 // These leave the health ok, but last long.
 std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const ClusterMap& map) {
   std::set<NodeId> dead_nodes;
@@ -212,6 +232,7 @@ std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const
           DomainConversion::kSliceCount - std::popcount(conversion->pending_slices),
           DomainConversion::kSliceCount));
     }
+    if (pool.replica_change) warnings.push_back(describe_replica_change(pool));
     if (!pool.has_reached_quota) continue;
     warnings.push_back(fmt::format("pool {:?} has reached its quota and refuses puts", pool.name));
   }
@@ -394,8 +415,9 @@ Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& re
             table);
         const PgAvailability availability = assess_availability(*map, record, table);
         // A pool with two replicas has one copy during any restart.
-        if (map->find_pool(pg.pool)->replica_count > 2 &&
-            (availability.copy_count == 1 || availability.spare_slot_count == 0)) {
+        if ((get_replica_count(*map, pg) > 2 &&
+             (availability.copy_count == 1 || availability.spare_slot_count == 0)) ||
+            will_keep_only_nodes(*survey.map, pg, request.node_ids)) {
           summary.needed_nodes.insert(request.node_ids.begin(), request.node_ids.end());
         }
       });

@@ -109,7 +109,7 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
       record.read_only && record.read_only->lacks_space && !observation.is_peering;
   availability.is_blocked |= !observation.unresponsive_members.empty() && !lacks_space;
   availability.needed_nodes.merge(observation.unresponsive_members);
-  const uint32_t replica_count = pool.replica_count;
+  const uint32_t replica_count = get_replica_count(pool, pg);
   const uint32_t copy_count = availability.copy_count.value_or(replica_count);
   const PgState state = [&] {
     const size_t member_count = compute_replica_set(map, pg).size();
@@ -117,7 +117,11 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
     if (member_count < replica_count || lacks_space || observation.gets_full_member)
       return PgState::ReadOnly;
     if (observation.is_peering) return PgState::Peering;
-    if (copy_count < replica_count || observation.has_irreparable_object) return PgState::Degraded;
+    // A higher count is not promised until every pg has it.
+    if (copy_count < std::min(replica_count, pool.replica_count) ||
+        observation.has_irreparable_object) {
+      return PgState::Degraded;
+    }
     if (availability.spare_slot_count) {
       if (availability.spare_slot_count < slot_table->profile.parity_count)
         return PgState::Degraded;
@@ -156,8 +160,9 @@ size_t count_writable_pools_among(const ClusterMap& map,
     if (node.weight > 0 && is_usable(node.id)) hosts.emplace(node.rack, node.host);
     if (hosts.size() == kMaxReplicaCount) break;
   }
-  return std::ranges::count_if(
-      map.get_pools(), [&](const PoolInfo& pool) { return pool.replica_count <= hosts.size(); });
+  return std::ranges::count_if(map.get_pools(), [&](const PoolInfo& pool) {
+    return get_max_replica_count(pool) <= hosts.size();
+  });
 }
 
 bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const Holder& holder) {

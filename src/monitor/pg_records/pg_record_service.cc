@@ -1,6 +1,7 @@
 #include "monitor/pg_records/pg_record_service.h"
 
 #include "common/event_counter.h"
+#include "map/placement.h"
 
 namespace reckon {
 
@@ -26,7 +27,7 @@ Task<Result<PgRecord>> PgRecordService::commit_activation(ActivatePgRequest requ
     co_return read_record(pg);
   }
   const bool is_writable =
-      request.activation.is_writable(context_.state.get_map()->find_pool(pg.pool)->replica_count);
+      request.activation.is_writable(get_replica_count(*context_.state.get_map(), pg));
   const MonotonicTime fence_time = get_fence_time(request);
   if (const MonotonicTime now = context_.scheduler.get_time(); now < fence_time) {
     RECKON_COUNT_EVENT("monitor_activation_waited_for_lease");

@@ -325,7 +325,7 @@ bool may_need_quarantine(const StoreSurvey& survey, const PoolInfo& pool) {
   std::set<NodeId> node_ids = survey.get_quarantine_node_ids();
   if (node_ids.empty() || pool.phase == PoolPhase::Fencing) return false;
   node_ids.insert(survey.get_lost_node_ids().begin(), survey.get_lost_node_ids().end());
-  return node_ids.size() >= pool.replica_count;
+  return node_ids.size() >= get_min_replica_count(pool);
 }
 
 // Returns an activation of `pg` that is later than `rebuilt` and that none of `replicas` has, if

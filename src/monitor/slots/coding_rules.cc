@@ -1,6 +1,7 @@
 #include "monitor/slots/coding_rules.h"
 
 #include "erasure/profile.h"
+#include "map/pg_layout.h"
 #include "map/slot_placer.h"
 
 namespace reckon {
@@ -13,7 +14,8 @@ Result<void> check_can_enable_coding(const ClusterMap& map, const PoolInfo& pool
     return make_error(ErrorCode::InvalidArgument,
                       "pool {:?} has no erasure code; pass --erasure-code too", pool.name);
   }
-  RECKON_RETURN_IF_ERROR(check_erasure_profile(*change.profile, pool.replica_count));
+  RECKON_RETURN_IF_ERROR(check_erasure_profile(*change.profile, get_max_replica_count(pool)));
+  RECKON_RETURN_IF_ERROR(check_erasure_profile(*change.profile, get_target_replica_count(pool)));
   return SlotPlacer(map, pool.failure_domain, *change.profile).check_profile_fits();
 }
 

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "map/pg_layout.h"
+
 namespace reckon {
 namespace {
 
@@ -52,7 +54,7 @@ double compute_capacity_share(const ClusterMap& map, FailureDomain level,
   std::set<size_t> copy_counts;
   for (const PoolInfo& pool : map.get_pools()) {
     if (level == FailureDomain::Host || pool.failure_domain != FailureDomain::Host) {
-      copy_counts.insert(std::min<size_t>(pool.replica_count, all_weights.size()));
+      copy_counts.insert(std::min<size_t>(get_max_replica_count(pool), all_weights.size()));
     }
   }
   copy_counts.erase(0);

@@ -2,15 +2,22 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "map/feature_level.h"
+#include "map/pg_layout.h"
 
 namespace reckon {
 namespace {
 
+// A pool whose count is changing has the lower one.
+auto list_replica_counts(const ClusterMap& map) {
+  return map.get_pools() | std::views::transform(get_min_replica_count);
+}
+
 std::optional<uint32_t> find_min_replica_count(const ClusterMap& map) {
   if (map.get_pools().empty()) return std::nullopt;
-  return std::ranges::min_element(map.get_pools(), {}, &PoolInfo::replica_count)->replica_count;
+  return std::ranges::min(list_replica_counts(map));
 }
 
 bool is_witness(NodeLiveness liveness) {
@@ -38,12 +45,11 @@ uint64_t get_witness_host(const ClusterMap& map, const NodeInfo& node) {
 
 uint32_t count_required_reporters(const ClusterMap& map) {
   if (map.get_pools().empty()) return kMaxReplicaCount;
-  const auto [fewest, most] =
-      std::ranges::minmax_element(map.get_pools(), {}, &PoolInfo::replica_count);
+  const auto [fewest, most] = std::ranges::minmax(list_replica_counts(map));
   // Under a leader of release 0.3, only its members witness an activation.
-  if (map.get_feature_level() < kRelease04FeatureLevel) return fewest->replica_count;
+  if (map.get_feature_level() < kRelease04FeatureLevel) return fewest;
   // With 3, a pool with two replicas could not write on its last two nodes while a monitor is down.
-  return std::clamp(2U, fewest->replica_count, most->replica_count);
+  return std::clamp(2U, fewest, most);
 }
 
 paxos::WitnessSet select_witnesses(const ClusterMap& map) {

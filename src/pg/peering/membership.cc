@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "map/placement.h"
 #include "pg/holders/request_row_client.h"
 
 namespace reckon {
@@ -166,7 +167,7 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
   replica_.apply_record(request.record);
   replica_.apply_watermark(predecessor, request.committed);
   if (!staged_ || staged_->id != id) staged_ = {id};
-  if (!request.activation.is_writable(context_.map->find_pool(request.pg.pool)->replica_count)) {
+  if (!request.activation.is_writable(get_replica_count(*context_.map, request.pg))) {
     RECKON_COUNT_EVENT("pg_read_only_staged");
     staged_->undecided_keys.emplace();
     for (const LogEntry& entry : request.tail) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "map/placement.h"
 #include "pg/context/entry_group.h"
 #include "pg/holders/holder_service.h"
 
@@ -119,6 +120,7 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
   if (!has_up_seal_quorum(*context_.map, record.writable)) admission.permit.release();
   Result<std::vector<SealReply>> seal_replies = co_await seals;
   RECKON_CO_RETURN_IF_ERROR(seal_replies);
+  const uint32_t replica_count = get_replica_count(*context_.map, get_pg());
   const StageRequest stage = plan_stage(record, *seal_replies, lacks_space);
   Result<std::vector<RangeSet>> member_ranges =
       co_await stage_members(stage, *seal_replies, admission);
@@ -132,9 +134,10 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
       sealed_members.push_back(reply.response.member);
     }
   }
+  const bool sends_count = context_.map->get_feature_level() >= kRelease05FeatureLevel;
   co_return co_await commit_activation(
       {get_pg(), record.get_latest_activation().id, stage.activation, std::move(*member_ranges),
-       std::move(sealed_members), record.purge_floor},
+       std::move(sealed_members), record.purge_floor, sends_count ? replica_count : 0},
       admission);
 }
 
@@ -304,7 +307,7 @@ StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>&
                         membership_.get_members(),
                         request.committed,
                         lacks_space};
-  if (request.activation.is_writable(context_.map->find_pool(get_pg().pool)->replica_count)) {
+  if (request.activation.is_writable(get_replica_count(*context_.map, get_pg()))) {
     request.activation.start_after += request.tail.size();
   }
   return request;

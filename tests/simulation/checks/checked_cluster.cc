@@ -96,7 +96,7 @@ void CheckedCluster::check_final_state() {
 
 void CheckedCluster::check_survival_of_maximum_loss() {
   const PgId pg = locate_key("any");
-  const uint32_t replica_count = get_options().pool.replica_count;
+  const uint32_t replica_count = get_replica_count(*get_latest_map(), pg);
   wait_until(check_shard_convergence);
   ReplicaSet lost_nodes = get_replica_set(pg);
   lost_nodes.erase(lost_nodes.begin() + get_random().draw_integer(0, replica_count - 1));

@@ -106,7 +106,9 @@ Result<void> check_convergence(SimulatedCluster& cluster) {
   if (!map) return make_error(kPending, "no monitor has a map");
   RECKON_RETURN_IF_ERROR(check_servers(cluster, *map));
   for (const PoolInfo& pool : map->get_pools()) {
-    if (pool.conversion) return make_error(kPending, "pool {} is being converted", pool.id);
+    if (pool.conversion || pool.replica_change) {
+      return make_error(kPending, "pool {} is being converted", pool.id);
+    }
   }
   const std::vector<PgId> pgs = list_all_pgs(*map);
   for (const PgId pg : pgs) RECKON_RETURN_IF_ERROR(check_pg_placement(cluster, *map, pg));

@@ -128,9 +128,9 @@ void LogChecker::check_durability(SimulatedNode& primary, PgId pg, const Request
       row.sequence <= record->writable.start_after) {
     return;
   }
-  RECKON_ASSERT(
-      record->writable.members.size() == primary.get_map()->find_pool(pg.pool)->replica_count,
-      "P1: pg {} acknowledged a write with {} members", pg, record->writable.members.size());
+  RECKON_ASSERT(record->writable.members.size() == get_replica_count(*primary.get_map(), pg),
+                "P1: pg {} acknowledged a write with {} members", pg,
+                record->writable.members.size());
   for (const Member& member : record->writable.members) {
     SimulatedNode& node = cluster_.get_node(member.node_id);
     if (node.is_damaged()) continue;

@@ -6,7 +6,8 @@
 namespace reckon {
 namespace {
 
-using Members = std::vector<std::pair<NodeId, BootId>>;
+// Each has the replica count of the pg.
+using Members = std::vector<std::tuple<NodeId, BootId, uint32_t>>;
 
 std::map<PgId, Members> find_memberships(const ClusterMap& map, NodeId node_id) {
   std::map<PgId, Members> memberships;
@@ -15,7 +16,7 @@ std::map<PgId, Members> find_memberships(const ClusterMap& map, NodeId node_id) 
       const ReplicaSet members = compute_replica_set(map, pg);
       if (std::ranges::count(members, node_id) == 0) continue;
       for (const NodeId id : members) {
-        memberships[pg].emplace_back(id, map.get_liveness(id).boot_id);
+        memberships[pg].emplace_back(id, map.get_liveness(id).boot_id, get_replica_count(pool, pg));
       }
     }
   }
@@ -39,6 +40,21 @@ MapPointer change_conversions(const MapPointer& map) {
     pool.failure_domain = static_cast<FailureDomain>(generate_index(3));
     pool.conversion = {static_cast<FailureDomain>(generate_index(3)),
                        static_cast<uint16_t>(generate_index(1 << DomainConversion::kSliceCount))};
+    std::ignore = editor.update_pool(pool);
+  }
+  return editor.build_map();
+}
+
+// Gives each pool arbitrary replica counts, if the client level allows that.
+MapPointer change_replica_counts(const MapPointer& map) {
+  const auto generate_count = [] { return 1 + generate_index(kMaxReplicaCount); };
+  MapEditor editor(map);
+  for (PoolInfo pool : map->get_pools()) {
+    if (generate_index(2) == 0) pool.replica_count = generate_count();
+    pool.replica_change = {
+        generate_count(), generate_count(),
+        static_cast<uint16_t>(generate_index(1 << DomainConversion::kSliceCount))};
+    if (generate_index(3) == 0) pool.replica_change.reset();
     std::ignore = editor.update_pool(pool);
   }
   return editor.build_map();
@@ -86,6 +102,7 @@ void check_trackers_from(MapPointer map) {
       map = apply_delta(map, generate_delta(map)).value();
     }
     if (generate_index(4) == 0) map = change_conversions(map);
+    if (generate_index(4) == 0) map = change_replica_counts(map);
     if (generate_index(4) == 0) map = change_split_cursors(map);
   }
 }
