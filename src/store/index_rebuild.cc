@@ -31,6 +31,8 @@ class IndexRebuild {
       : damaged_(damaged), checkpoint_(std::move(checkpoint)), state_(state), medium_(medium) {}
 
   Result<void> copy_index() {
+    state_.objects.restore_generations(checkpoint_.objects);
+    state_.shards.restore_generations(checkpoint_.shards);
     RECKON_RETURN_IF_ERROR(visit_rows(IndexKey(IndexTable::Requests),
                                       [&](std::string_view key, std::string_view value) {
                                         state_.index->put_value(key, value);
@@ -38,11 +40,11 @@ class IndexRebuild {
     const Result<void> objects_copied = visit_rows(
         IndexKey(IndexTable::Objects), std::bind_front(&IndexRebuild::copy_object_row, this));
     if (!has_error_code(objects_copied, ErrorCode::Corrupt)) RECKON_RETURN_IF_ERROR(objects_copied);
-    for (const auto& [pg, expected] : checkpoint_.objects.pgs) {
-      if (!objects_copied || !is_complete(pg, expected, {})) {
-        RECKON_RETURN_IF_ERROR(copy_remaining_rows(pg, expected));
+    for (const auto& [id, expected] : checkpoint_.objects.list_totals()) {
+      if (!objects_copied || !is_complete(id.pg, *expected, {})) {
+        RECKON_RETURN_IF_ERROR(copy_remaining_rows(id.pg, *expected));
       } else if (!checkpoint_.has_verified_rows) {
-        RECKON_RETURN_IF_ERROR(check_sequence_rows(pg, expected));
+        RECKON_RETURN_IF_ERROR(check_sequence_rows(id.pg, *expected));
       }
     }
     RECKON_RETURN_IF_ERROR(copy_shard_rows());
@@ -99,22 +101,17 @@ class IndexRebuild {
 
   void copy_object_row(std::string_view row_key, std::string_view value) {
     const auto [pool, key] = parse_object_row_key(row_key);
-    const ObjectRow row = decode_object_row(value);
-    const auto pg = checkpoint_.objects.pgs.find(PgId{pool, row.pg_index});
-    if (pg != checkpoint_.objects.pgs.end() && pg->second.generation == row.generation) {
-      state_.objects.insert_version(pg->first, {std::string(key), row.info}, row.location,
-                                    row.lacks_space);
-    }
+    state_.objects.restore_row(pool, key, decode_object_row(value));
   }
 
-  // Copies the rows of each set up to its first unreadable one.
+  // Copies the rows of each set and source up to its first unreadable one.
   Result<void> copy_shard_rows() {
-    for (const auto& set : checkpoint_.shards.sets) {
+    for (const auto& set : checkpoint_.shards.list_totals()) {
       const Result<void> visited =
-          visit_rows(IndexKey(IndexTable::Shards, set.second.generation),
+          visit_rows(IndexKey(IndexTable::Shards, set.first.generation),
                      [&](std::string_view row_key, std::string_view value) {
                        const ShardRowEntry entry = ShardRowEntry::parse_row(row_key, value);
-                       state_.shards.insert_row(set.first, entry.version, entry.row);
+                       state_.shards.restore_row(set.first, entry.version, entry.row);
                      });
       if (!has_error_code(visited, ErrorCode::Corrupt)) RECKON_RETURN_IF_ERROR(visited);
     }
@@ -147,10 +144,10 @@ class IndexRebuild {
                                       }));
     VersionDigest lost;
     for (const SequenceRow& row : missing_rows) {
-      RECKON_RETURN_IF_ERROR(copy_version(pg, row));
+      RECKON_RETURN_IF_ERROR(copy_version({pg, expected.generation}, row));
       if (has_version(pg, row)) continue;
       lost += VersionDigest::from_version(row.key, row.sequence);
-      missing_versions_.insert({pg, row.key, row.sequence});
+      missing_versions_.insert({pg, row.key, row.sequence, expected.generation});
     }
     if (is_complete(pg, expected, lost)) return {};
     return make_error(ErrorCode::Corrupt, "the index rows of pg {} do not match their digest", pg);
@@ -172,13 +169,18 @@ class IndexRebuild {
     RECKON_RETURN_IF_ERROR(found);
     for (const auto& [id, logged] : *found) {
       // A placeholder has no record, so one with its sequence number may be a discarded entry.
-      if (checkpoint_.objects.pgs.at(id.pg).placeholders.contains(get_range(id))) continue;
+      const IndexedPg& totals = *checkpoint_.objects.find_totals({id.pg, id.generation});
+      if (totals.placeholders.contains(get_range(id))) continue;
       RECKON_COUNT_EVENT("store_index_row_restored");
-      state_.objects.insert_version(id.pg, {id.key, logged.info}, logged.location);
+      state_.objects.restore_row(id.pg.pool, id.key,
+                                 {id.pg.index, id.generation, logged.info, logged.location});
       missing_versions_.erase(id);
     }
     for (const VersionId& id : missing_versions_) {
-      ReplicaTable::SavedReplica& replica = checkpoint_.replicas.replicas.at(id.pg);
+      const std::optional<PgId> pg =
+          state_.objects.find_row_pg(id.pg.pool, id.key, {id.pg.index, id.generation});
+      if (!pg) continue;
+      ReplicaTable::SavedReplica& replica = checkpoint_.replicas.replicas.at(*pg);
       if (replica.claims.contains(get_range(id))) replica.lost_versions.add(get_range(id));
       replica.claims.remove(get_range(id));
     }
@@ -190,21 +192,22 @@ class IndexRebuild {
   static SequenceRange get_range(const VersionId& id) { return {id.sequence - 1, id.sequence}; }
 
   // Succeeds without effect if the object row is unreadable.
-  Result<void> copy_version(PgId pg, const SequenceRow& row) {
-    const IndexKey row_key = make_object_row_key(pg.pool, row.key);
+  Result<void> copy_version(SourceId id, const SequenceRow& row) {
+    const IndexKey row_key = make_object_row_key(id.pg.pool, row.key);
     const Result<std::string> value = damaged_.read_value(row_key);
     if (!has_error_code(value, ErrorCode::Corrupt)) RECKON_RETURN_IF_ERROR(value);
     if (value && !value->empty()) {
       copy_object_row(row_key, *value);
     } else if (row.is_tombstone) {
-      state_.objects.insert_version(pg, {row.key, {.sequence = row.sequence}}, {});
+      state_.objects.restore_row(id.pg.pool, row.key,
+                                 {id.pg.index, id.generation, {.sequence = row.sequence}});
     }
     return {};
   }
 
   bool has_version(PgId pg, const SequenceRow& row) {
-    const std::optional<ObjectRow> copy = state_.objects.find_row(pg, row.key);
-    return copy && copy->info.sequence == row.sequence;
+    const std::optional<ObjectRow> copy = state_.objects.find_any_row(pg.pool, row.key);
+    return copy && copy->pg_index == pg.index && copy->info.sequence == row.sequence;
   }
 
   // Returns whether the copied versions and those in `digest` are the ones that `expected` counts.
@@ -213,8 +216,8 @@ class IndexRebuild {
       digest += state_.objects.get_contents(pg).digest;
       return digest.version_count == expected.object_count;
     }
-    const auto& copied_pgs = state_.objects.get_state().pgs;
-    if (copied_pgs.contains(pg)) digest += copied_pgs.at(pg).range_digests.sum_digests();
+    const IndexedPg& copied = *state_.objects.get_state().find_totals({pg, expected.generation});
+    digest += copied.range_digests.sum_digests();
     return digest == expected.range_digests.sum_digests();
   }
 

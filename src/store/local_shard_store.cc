@@ -12,11 +12,12 @@ namespace {
 class LocalShardStore final : public ShardStore {
  public:
   LocalShardStore(StoreState& state, SegmentLog& log, WriteThrottle& throttle,
-                  Callback<LogRecord&&> write_change)
+                  RowMigrator& migrator, Callback<LogRecord&&> write_change)
       : state_(state),
         shards_(state.shards),
         log_(log),
         throttle_(throttle),
+        migrator_(migrator),
         write_change_(std::move(write_change)) {}
 
   Task<Result<uint64_t>> write_shard(PgId set, Shard shard) override {
@@ -29,6 +30,7 @@ class LocalShardStore final : public ShardStore {
     }
     const ShardId id = header.get_id();
     co_await wait_for_row(set, id.version);
+    RECKON_CO_RETURN_IF_ERROR(shards_.check_no_relative(set));
     const std::optional<ShardRow> row = shards_.find_row(set, id.version);
     if (!row || (row->is_corrupt && row->content_hash == id.content_hash)) {
       if (state_.segments.get_usage().is_full) {
@@ -47,6 +49,7 @@ class LocalShardStore final : public ShardStore {
 
   Task<uint64_t> write_placeholder(PgId set, ShardId id, uint64_t key_hash) override {
     co_await wait_for_row(set, id.version);
+    if (has_relative(set)) co_return 0;
     const std::optional<ShardRow> row = shards_.find_row(set, id.version);
     if (!row) write_change_(log_record::InsertShardPlaceholder{set, id, key_hash});
     co_await sync_changes();
@@ -68,6 +71,14 @@ class LocalShardStore final : public ShardStore {
     co_await sync_changes();
   }
 
+  void split_set(PgId set, uint32_t pool_pg_count) override {
+    const log_record::SplitPg split{set, pool_pg_count};
+    RECKON_ASSERT(split.is_valid(), "set={} pool_pg_count={}", set, pool_pg_count);
+    if (shards_.get_state().sets.contains(set)) write_change_(split);
+  }
+
+  bool has_relative(PgId set) const override { return !shards_.check_no_relative(set); }
+
   Task<Result<Shard>> read_shard(PgId set, ShardId id) override {
     // Only a shard that is read repeatedly is worth the allocation and the copy of its pages.
     const bool is_repeated = admission_.record_read(id.get_digest().hash_sum + set.index);
@@ -76,7 +87,7 @@ class LocalShardStore final : public ShardStore {
   }
 
   Task<ShardScan> scan_shards(PgId set, Sequence first_version, size_t max_count) override {
-    co_await wait_for_earlier_changes();
+    co_await wait_for_migrated_set(set);
     const ShardIndex::RowScan rows = co_await shards_.scan_rows(set, first_version, max_count);
     ShardScan scan{.next_version = rows.next_version};
     for (const ShardRowEntry& entry : rows.entries) {
@@ -92,7 +103,7 @@ class LocalShardStore final : public ShardStore {
       shards_.prefetch_row(set, id.version, lookups_.begin_lookup());
     }
     // A drop that has started must not follow a digest that counts its shards.
-    co_await wait_for_earlier_changes();
+    co_await wait_for_migrated_set(set);
     ShardSetContents contents = shards_.get_contents(set);
     for (const ShardId id : excluded_ids) {
       const std::optional<ShardRow> row = shards_.find_row(set, id.version);
@@ -108,7 +119,7 @@ class LocalShardStore final : public ShardStore {
   std::map<PgId, ShardSetContents> list_contents() const override {
     std::map<PgId, ShardSetContents> contents;
     for (const auto& [id, set] : shards_.get_state().sets) {
-      contents.emplace_hint(contents.end(), id, set.contents);
+      contents.emplace_hint(contents.end(), id, shards_.get_contents(id));
     }
     return contents;
   }
@@ -123,6 +134,14 @@ class LocalShardStore final : public ShardStore {
     Future<> turn;
     lookups_.delay_callback(turn.get_callback())();
     return turn;
+  }
+
+  Task<void> wait_for_migrated_set(PgId set) {
+    co_await wait_for_earlier_changes();
+    while (shards_.is_migrating(set)) {
+      co_await migrator_.wait_for_progress(set);
+      co_await wait_for_earlier_changes();
+    }
   }
 
   // Completes in call order, once the row is in memory.
@@ -142,6 +161,7 @@ class LocalShardStore final : public ShardStore {
   ShardIndex& shards_;
   SegmentLog& log_;
   WriteThrottle& throttle_;
+  RowMigrator& migrator_;
   Callback<LogRecord&&> write_change_;
   LookupBarrier lookups_;
   PageCacheAdmission admission_;
@@ -150,9 +170,9 @@ class LocalShardStore final : public ShardStore {
 }  // namespace
 
 std::unique_ptr<ShardStore> create_local_shard_store(StoreState& state, SegmentLog& log,
-                                                     WriteThrottle& throttle,
+                                                     WriteThrottle& throttle, RowMigrator& migrator,
                                                      Callback<LogRecord&&> write_change) {
-  return std::make_unique<LocalShardStore>(state, log, throttle, std::move(write_change));
+  return std::make_unique<LocalShardStore>(state, log, throttle, migrator, std::move(write_change));
 }
 
 }  // namespace reckon

@@ -5,6 +5,7 @@
 #include "store/local_shard_store.h"
 #include "store/maintenance/compactor.h"
 #include "store/maintenance/location_loader.h"
+#include "store/maintenance/row_migrator.h"
 #include "store/read/key_scanner.h"
 #include "store/read/located_reader.h"
 
@@ -36,8 +37,9 @@ class LocalStore final : public Store {
         scrubber_(scheduler, *state_, log_, reader_, checkpointer_),
         throttle_(scheduler, *state_, log_),
         compactor_(scheduler, *state_, log_, checkpointer_, scrubber_, throttle_),
+        migrator_(scheduler, *state_, checkpointer_, [this] { schedule_maintenance(); }),
         shards_(create_local_shard_store(
-            *state_, log_, throttle_,
+            *state_, log_, throttle_, migrator_,
             [this](LogRecord&& record) { write_change(std::move(record)); })),
         row_remover_(scheduler, [this] { return remove_obsolete_rows(); }) {
     if (objects_.has_migrated()) checkpointer_.request_checkpoint();
@@ -91,6 +93,18 @@ class LocalStore final : public Store {
     if (replicas_.has_pg(pg)) write_change(log_record::DropPg{pg});
   }
 
+  void split_pg(PgId pg, uint32_t pool_pg_count) override {
+    const log_record::SplitPg split{pg, pool_pg_count};
+    RECKON_ASSERT(split.is_valid(), "pg={} pool_pg_count={}", pg, pool_pg_count);
+    if (replicas_.has_pg(pg)) write_change(split);
+  }
+
+  std::optional<PgId> find_ancestor(PgId pg) const override { return replicas_.find_ancestor(pg); }
+
+  bool has_descendant(PgId pg) const override { return replicas_.has_descendant(pg); }
+
+  bool is_migrating(PgId pg) const override { return objects_.is_migrating(pg); }
+
   void append_entry(PgId pg, LogEntry entry) override {
     prepare_commit(pg, entry);
     write_change(log_record::AppendEntry{pg, std::move(entry)});
@@ -109,13 +123,17 @@ class LocalStore final : public Store {
 
   void add_stage(PgId pg, Stage stage) override {
     if (get_replica(pg).stages.contains(stage.activation)) return;
+    const bool is_child = pg.get_split_depth() > 0;
+    RECKON_ASSERT(!is_child || std::has_single_bit(stage.pool_pg_count), "pg={} pool_pg_count={}",
+                  pg, stage.pool_pg_count);
     for (LogEntry& entry : stage.tail) {
       prepare_commit(pg, entry);
       buffer_change(log_record::StageEntry{pg, std::move(entry)});
     }
     write_change(log_record::AddStage{pg, stage.activation, stage.committed, stage.tail.size(),
                                       stage.predecessor, std::move(stage.former_ends),
-                                      stage.max_missing_request_time});
+                                      stage.max_missing_request_time,
+                                      is_child ? stage.pool_pg_count : 0});
   }
 
   void install_stage(PgId pg, ActivationId activation) override {
@@ -233,12 +251,23 @@ class LocalStore final : public Store {
   }
 
   Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count) override {
-    return objects_.scan_sequences(pg, range, max_count,
-                                   std::bind_front(&LocalStore::prefetch_object, this, pg));
+    while (!range.is_empty() && objects_.get_unmigrated_bound(pg) >= range.through) {
+      co_await migrator_.wait_for_progress(pg);
+    }
+    const SequenceRange migrated{std::max(range.after, objects_.get_unmigrated_bound(pg)),
+                                 range.through};
+    SequenceScan scan =
+        co_await objects_.scan_sequences(pg, range.is_empty() ? range : migrated, max_count,
+                                         std::bind_front(&LocalStore::prefetch_object, this, pg));
+    scan.remainder.after = range.after;
+    co_return scan;
   }
 
   Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range) override {
-    return objects_.list_verified_sequences(pg, range);
+    while (!range.is_empty() && objects_.get_unmigrated_bound(pg) > range.after) {
+      co_await migrator_.wait_for_progress(pg);
+    }
+    co_return co_await objects_.list_verified_sequences(pg, range);
   }
 
   PgContents get_contents(PgId pg) const override { return objects_.get_contents(pg); }
@@ -317,6 +346,7 @@ class LocalStore final : public Store {
     compactor_.request_check();
     location_loader_.check_table();
     key_scanner_.start_requested_scans();
+    migrator_.check_sources();
     if (objects_.has_obsolete_rows() || state_->shards.has_obsolete_rows())
       row_remover_.request_run();
   }
@@ -343,6 +373,7 @@ class LocalStore final : public Store {
   Scrubber scrubber_;
   WriteThrottle throttle_;
   Compactor compactor_;
+  RowMigrator migrator_;
   std::unique_ptr<ShardStore> shards_;
   OnDemandTask row_remover_;
   Timer install_write_timer_{scheduler_};

@@ -94,6 +94,8 @@ class LogExtractor::EntryReplayer {
     } else if (std::holds_alternative<log_record::DiscardPending>(record)) {
       entries.pending.clear();
     } else if (const auto* stage = std::get_if<log_record::AddStage>(&record)) {
+      if (stage->pool_pg_count > 0)
+        extractor_.splits_.record_pg_count(pg->pool, stage->pool_pg_count);
       entries.stages[stage->activation] = {stage->committed + stage->entry_count,
                                            std::exchange(entries.next_tail, {})};
     } else if (const auto* installation = std::get_if<log_record::InstallStage>(&record)) {
@@ -103,6 +105,11 @@ class LogExtractor::EntryReplayer {
       entries.stages.erase(entries.stages.begin(), entries.stages.upper_bound(removal->through));
     } else if (std::holds_alternative<log_record::DropPg>(record)) {
       mark_undecided(entries);
+    } else if (const auto* split = std::get_if<log_record::SplitPg>(&record)) {
+      extractor_.splits_.record_pg_count(pg->pool, split->pool_pg_count);
+      copy_entries(entries, pg->get_lower_child());
+      copy_entries(entries, pg->get_upper_child());
+      entries_.erase(*pg);
     }
   }
 
@@ -135,13 +142,22 @@ class LogExtractor::EntryReplayer {
     std::map<ActivationId, std::pair<Sequence, Writes>> stages;
   };
 
+  void copy_entries(const Entries& parent, PgId child) {
+    Entries& entries = entries_[child] = parent;
+    entries.next_tail.clear();
+    for (Write& write : entries.pending) write.pg = child;
+    for (auto& [id, stage] : entries.stages) {
+      for (Write& write : stage.second) write.pg = child;
+    }
+  }
+
   std::optional<Write> make_write(LocatedRecord& located) const {
     const StoredObject* const object = find_record_object(located.record);
     const auto* const placeholder = std::get_if<log_record::InsertPlaceholder>(&located.record);
     if (object == nullptr && placeholder == nullptr) return std::nullopt;
     const ObjectInfo& info = object ? object->info : placeholder->info;
     const PgId pg = *find_record_pg(located.record);
-    Write write{pg, object ? object->key : placeholder->key, make_version(pg, info)};
+    Write write{pg, object ? object->key : placeholder->key, make_version(info)};
     write.version.records.push_back({&log_, located.location.position});
     const LogEntry* const entry = find_record_entry(located.record);
     if (entry != nullptr && entry->outcome != MutationOutcome::Applied) write.key.clear();
@@ -242,18 +258,22 @@ Result<std::set<LogPosition>> LogExtractor::add_log(FileSystem& file_system) {
   return gaps;
 }
 
-LogExtractor::Version LogExtractor::make_version(PgId pg, const ObjectInfo& info) {
+LogExtractor::Version LogExtractor::make_version(const ObjectInfo& info) {
   Version version{.sequence = info.sequence,
                   .info_hash = absl::HashOf(
                       info.size_bytes, info.modified_time.time_since_epoch().count(), info.tag),
                   .exists = info.exists(),
                   .client_version = info.get_version()};
-  if (info.is_coded()) version.stripe = {pg, ShardId::from_locator(info)};
+  if (info.is_coded()) version.stripe = ShardId::from_locator(info);
   return version;
 }
 
+bool LogExtractor::has_effect(const Write& write) const {
+  return !write.key.empty() && splits_.has_key(write.pg, write.key);
+}
+
 void LogExtractor::add_version(Write write) {
-  if (write.key.empty()) return;
+  if (!has_effect(write)) return;
   Version& version = versions_[std::move(write.key)];
   Version& added = write.version;
   if (added.client_version == version.client_version && added.info_hash == version.info_hash) {
@@ -270,8 +290,8 @@ void LogExtractor::add_version(Write write) {
 void LogExtractor::add_coded_versions() {
   for (ShardExtractor::CodedVersion& coded : shards_.list_versions()) {
     if (!coded.is_live && !versions_.contains(coded.header.key)) continue;
-    Version version = make_version(coded.pg, coded.header.info);
-    version.stripe = {coded.pg, coded.header.get_id()};
+    Version version = make_version(coded.header.info);
+    version.stripe = coded.header.get_id();
     add_version({coded.pg, std::move(coded.header.key), std::move(version)});
   }
 }
@@ -282,18 +302,41 @@ size_t LogExtractor::Write::compute_hash() const {
 }
 
 bool LogExtractor::is_discarded(const Write& write, std::optional<ActivationId> activation) {
-  const PgHistory& history = histories_[write.pg];
-  const auto committed = history.write_hashes.find(write.version.sequence);
-  if (committed != history.write_hashes.end()) return committed->second != write.compute_hash();
-  if (!activation) return false;
-  const auto successor = history.activation_starts.upper_bound(*activation);
-  return successor != history.activation_starts.end() && successor->second < write.version.sequence;
+  // The history of a child continues those of its ancestors, so the earliest successor comes last.
+  std::optional<Sequence> successor_start;
+  for (PgId pg = write.pg;; pg = pg.get_parent()) {
+    const PgHistory& history = histories_[pg];
+    const auto committed = history.write_hashes.find(write.version.sequence);
+    if (committed != history.write_hashes.end()) return committed->second != write.compute_hash();
+    const auto& starts = history.activation_starts;
+    const auto successor = activation ? starts.upper_bound(*activation) : starts.end();
+    if (successor != starts.end()) successor_start = successor->second;
+    if (pg.get_split_depth() == 0) break;
+  }
+  return successor_start && *successor_start < write.version.sequence;
+}
+
+void LogExtractor::split_tails(std::vector<Tail>& tails) const {
+  // Without the pool's pg count, nothing shows which child has a key.
+  if (!splits_.pools.contains(pool_)) return;
+  std::set<PgId> pgs;
+  for (const auto& [pg, history] : histories_) pgs.insert(pg);
+  for (const Tail& tail : tails) pgs.insert(tail.writes.front().pg);
+  for (size_t index = 0; index < tails.size(); ++index) {
+    while (has_descendant_in(pgs, tails[index].writes.front().pg)) {
+      Tail upper_tail = tails[index];
+      for (Write& write : upper_tail.writes) write.pg = write.pg.get_upper_child();
+      for (Write& write : tails[index].writes) write.pg = write.pg.get_lower_child();
+      tails.push_back(std::move(upper_tail));
+    }
+  }
 }
 
 // An undecided put may have been acknowledged, unless it or an earlier entry of its tail was
 // discarded. An undecided deletion may never have committed, so it hides no object.
 void LogExtractor::resolve_undecided_writes() {
   std::vector<Tail> tails = std::exchange(undecided_tails_, {});
+  if (!tails.empty()) split_tails(tails);
   std::map<std::pair<PgId, Sequence>, std::set<size_t>> hashes;
   for (auto& [activation, writes] : tails) {
     const auto first_discarded = std::ranges::find_if(
@@ -308,7 +351,7 @@ void LogExtractor::resolve_undecided_writes() {
     bool has_conflict = false;
     for (const Write& write : tail.writes) {
       has_conflict |= hashes.at({write.pg, write.version.sequence}).size() > 1;
-      if (!write.version.exists || write.key.empty()) continue;
+      if (!write.version.exists || !has_effect(write)) continue;
       if (has_conflict) {
         conflicts[write.key].push_back({&tail, &write});
       } else {
@@ -370,7 +413,7 @@ Result<StoredObject> LogExtractor::read_object(const std::string& key) {
       }
     }
     if (const auto& stripe = version->second.stripe) {
-      return shards_.decode_record(stripe->first, stripe->second);
+      return shards_.decode_record(key, *stripe);
     }
   }
   return make_error(ErrorCode::Corrupt, "no log has an intact record of stored key {:?}", key);

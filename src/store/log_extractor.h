@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "store/index/split_table.h"
 #include "store/shard_extractor.h"
 
 namespace reckon {
@@ -60,7 +61,7 @@ class LogExtractor {
     // ObjectInfo::get_version().
     ObjectVersion client_version{};
     // Set if a locator or a shard shows that the version is coded.
-    std::optional<std::pair<PgId, ShardId>> stripe;
+    std::optional<ShardId> stripe;
   };
 
   struct Write {
@@ -94,15 +95,20 @@ class LogExtractor {
 
   class EntryReplayer;
 
-  static Version make_version(PgId pg, const ObjectInfo& info);
+  static Version make_version(const ObjectInfo& info);
   void add_version(Write write);
   void add_coded_versions();
+  // Returns false for a write of a sibling's key.
+  bool has_effect(const Write& write) const;
+  // Replaces each tail of a pg that any log shows to have split by one for each descendant.
+  void split_tails(std::vector<Tail>& tails) const;
   bool is_discarded(const Write& write, std::optional<ActivationId> activation);
   void resolve_undecided_writes();
   void resolve_conflict(const std::string& key, const std::vector<ConflictingPut>& puts);
 
   PoolId pool_;
   std::deque<Log> logs_;
+  SplitTable splits_;
   ShardExtractor shards_;
   bool has_new_shards_ = false;
   std::map<std::string, Version> versions_;

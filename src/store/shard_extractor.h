@@ -23,7 +23,7 @@ class ShardExtractor {
   std::vector<CodedVersion> list_versions() const;
   // Returns the record as it was first written. Fails with Corrupt unless the logs have k intact
   // shards of it.
-  Result<StoredObject> decode_record(PgId pg, ShardId id) const;
+  Result<StoredObject> decode_record(const std::string& key, ShardId id) const;
 
  private:
   struct ShardRecord {
@@ -33,14 +33,16 @@ class ShardExtractor {
   };
 
   struct Stripe {
+    // Of the first shard found.
+    PgId pg;
     ShardHeader header;
     std::vector<ShardRecord> records;
   };
 
-  using StripeId = std::pair<PgId, ShardId>;
-
-  std::map<StripeId, Stripe> stripes_;
-  std::set<StripeId> erased_ids_;
+  // By stored key, because the shards of one stripe may have the ids of a pg and of its
+  // descendants.
+  std::map<std::pair<std::string, ShardId>, Stripe> stripes_;
+  std::multimap<ShardId, PgId> erasures_;
 };
 
 }  // namespace reckon

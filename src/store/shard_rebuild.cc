@@ -7,8 +7,16 @@ namespace reckon {
 
 std::set<PgId> list_incomplete_shard_sets(const StoreState& state, const Checkpoint& checkpoint) {
   std::set<PgId> sets;
+  const ShardIndex::State& copied = state.shards.get_state();
   for (const auto& [set, expected] : checkpoint.shards.sets) {
-    if (state.shards.get_contents(set).digest != expected.contents.digest) sets.insert(set);
+    const auto is_incomplete = [&](SourceId id) {
+      return copied.sources.at(id).contents.digest !=
+             checkpoint.shards.sources.at(id).contents.digest;
+    };
+    if (copied.sets.at(set).contents.digest != expected.contents.digest ||
+        std::ranges::any_of(copied.splits.get_sources(set), is_incomplete)) {
+      sets.insert(set);
+    }
   }
   return sets;
 }
@@ -23,14 +31,15 @@ Result<bool> restore_shard_rows(StoreState& state, const Checkpoint& checkpoint,
   const auto add_record = [&](LocatedRecord& located) {
     const auto* const shard = std::get_if<log_record::InsertShard>(&located.record);
     const LogPosition position = located.location.position;
-    if (shard == nullptr || !sets.contains(shard->pg) ||
+    if (shard == nullptr ||
         (!is_relocation_segment(position.segment) && position >= checkpoint.position)) {
       return;
     }
+    const PgId set = state.shards.resolve_set(shard->pg, shard->object.key);
     const Sequence version = shard->object.info.sequence;
-    if (!state.shards.find_row(shard->pg, version) &&
+    if (sets.contains(set) && !state.shards.find_row(set, version) &&
         reader.read_record(position).value_or(std::nullopt)) {
-      rows[{shard->pg, version}] = make_shard_row(*shard, located.location);
+      rows[{set, version}] = make_shard_row(*shard, located.location);
     }
   };
   for (const SegmentNumber segment : segments) {

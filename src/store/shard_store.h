@@ -20,16 +20,25 @@ class ShardStore {
 
   // Returns the content hash that the set then has for the shard's version. A shard with another
   // hash is kept, and so is an intact one with the same hash. Does not hash the data. Fails with
-  // InvalidArgument if the shard is not of the set's slot, and with NoSpace if the store is full.
+  // InvalidArgument if the shard is not of the set's slot, with NoSpace if the store is full, and
+  // with Unavailable if has_relative().
   virtual Task<Result<uint64_t>> write_shard(PgId set, Shard shard) = 0;
-  // Adds a corrupt shard without data, unless the set has its version. Returns as write_shard().
+  // Adds a corrupt shard without data, unless the set has its version. Returns as write_shard(),
+  // or 0 if has_relative().
   virtual Task<uint64_t> write_placeholder(PgId set, ShardId id, uint64_t key_hash) = 0;
   // Has no effect unless the stored shard has the hash of `id`. Works in a full store.
   virtual Task<void> erase_shard(PgId set, ShardId id) = 0;
   // Takes time independent of the set's size.
   virtual Task<void> drop_set(PgId set) = 0;
+  // As Store::split_pg(). It takes effect at once, even before changes that have started. Scans and
+  // fetch_contents() of the children wait until their rows have moved, and list_contents()
+  // estimates until then.
+  virtual void split_set(PgId set, uint32_t pool_pg_count) = 0;
+  // Returns whether the store has an ancestor or a descendant of `set`.
+  virtual bool has_relative(PgId set) const = 0;
 
-  // Verifies the record's checksums. Fails with NotFound or Corrupt.
+  // Verifies the record's checksums. Fails with NotFound or Corrupt, or with Unavailable if
+  // has_relative().
   virtual Task<Result<Shard>> read_shard(PgId set, ShardId id) = 0;
   // Scans for a bounded time, and may return fewer shards than requested, or none.
   virtual Task<ShardScan> scan_shards(PgId set, Sequence first_version, size_t max_count) = 0;

@@ -29,6 +29,9 @@ struct Stage {
   // Feature level 4. Set if the store lacks the request rows from its watermark to `committed`.
   // None of them has a later creation time.
   std::optional<ClusterTime> max_missing_request_time;
+  // PoolInfo::pg_count, which tells the store the keys of a pg with a split depth above 0. Only
+  // Store::add_stage() reads it.
+  uint32_t pool_pg_count = 0;
 
   Sequence get_end() const { return committed + tail.size(); }
 };
@@ -88,6 +91,9 @@ struct PgContents {
   VersionDigest locator_digest;
   // The sizes of their content.
   uint64_t coded_bytes = 0;
+  // Set while Store::is_migrating(). The sizes and `usage` are then estimates, and the digests
+  // include versions of other pgs.
+  bool is_estimate = false;
 };
 
 struct StoreUsage {
@@ -200,11 +206,27 @@ class Store {
   // Resets `pg` to the default state, with no objects or requests, in time independent of its size.
   virtual void drop_pg(PgId pg) = 0;
 
+  // Splits, which need feature level 5. No change may create a pg for which has_relative() holds.
+
+  // Atomically gives both children the state and the requests of `pg`, and each its objects. `pg`
+  // is then as after drop_pg(). No listener runs. Has no effect for an unknown pg. `pool_pg_count`
+  // is PoolInfo::pg_count.
+  virtual void split_pg(PgId pg, uint32_t pool_pg_count) = 0;
+  // These three search list_pgs().
+  virtual std::optional<PgId> find_ancestor(PgId pg) const = 0;
+  virtual bool has_descendant(PgId pg) const = 0;
+  bool has_relative(PgId pg) const { return find_ancestor(pg) || has_descendant(pg); }
+  // Returns whether index rows of `pg` have yet to move from an ancestor, which may be so again
+  // after a restart. Meanwhile scan_sequences() and list_verified_sequences() wait for the rows
+  // that they need, get_contents() estimates, list_placeholders() may include versions of other
+  // pgs, and the two lists of expiring versions are incomplete.
+  virtual bool is_migrating(PgId pg) const = 0;
+
   // Adds a pending entry, whose sequence number is get_end() + 1.
   virtual void append_entry(PgId pg, LogEntry entry) = 0;
   // Commits the pending entries up to `through`, if any. Each raises the watermark, is claimed,
-  // and, if it is Applied, replaces a lower version of its key. This change alone starts no disk
-  // write.
+  // and, if it is Applied, replaces a lower version of its key, unless a split has given that key
+  // to another pg. This change alone starts no disk write.
   virtual void commit_entries(PgId pg, Sequence through) = 0;
   // Removes the pending entries and their request rows.
   virtual void discard_pending(PgId pg) = 0;

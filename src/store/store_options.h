@@ -81,6 +81,8 @@ struct StoreOptions {
   // See EmptyRangeTable. A listing passes about this many tombstones before it can skip the rest.
   size_t deletion_sample_interval = 256;
   size_t max_empty_range_count = 4096;
+  // The least pause between two steps of RowMigrator. Tests raise it to prolong a migration.
+  Duration min_migration_pause = 500us;
   // The time from the end of one scrub to the start of the next.
   Duration scrub_interval = 24h * 7;
   // Further corrupt keys displace others, which a repetition of the scrub finds again.

@@ -81,6 +81,21 @@ ObjectRow decode_object_row(std::string_view value) {
   return std::move(*row);
 }
 
+const IndexedPg* ObjectIndex::State::find_totals(SourceId id) const {
+  const auto pg = pgs.find(id.pg);
+  if (pg != pgs.end() && pg->second.generation == id.generation) return &pg->second;
+  const auto source = sources.find(id);
+  return source == sources.end() ? nullptr : &source->second;
+}
+
+std::vector<std::pair<SourceId, const IndexedPg*>> ObjectIndex::State::list_totals() const {
+  std::vector<std::pair<SourceId, const IndexedPg*>> list;
+  list.reserve(pgs.size() + sources.size());
+  for (const auto& [pg, totals] : pgs) list.emplace_back(SourceId{pg, totals.generation}, &totals);
+  for (const auto& [id, totals] : sources) list.emplace_back(id, &totals);
+  return list;
+}
+
 void ObjectIndex::restore_state(State state) {
   state_ = std::move(state);
   if (state_.has_overhead_bytes) return;
@@ -104,7 +119,7 @@ void ObjectIndex::migrate_rows() {
     if (!row.info.exists() && !state_.has_digests) {
       tombstones.push_back({row.generation, {row.info.sequence, std::string(key)}});
     }
-    if (!is_visible(pool, row)) continue;
+    if (!find_row_pg(pool, key, row)) continue;
     IndexedPg& pg_state = state_.pgs.at(PgId{pool, row.pg_index});
     if (!state_.has_digests) {
       pg_state.add_version(key, row.info);
@@ -156,32 +171,58 @@ std::optional<ObjectRow> ObjectIndex::find_any_row(PoolId pool, std::string_view
 
 std::optional<ObjectRow> ObjectIndex::find_row(PgId pg, std::string_view key) {
   auto row = find_any_row(pg.pool, key);
-  if (row && (row->pg_index != pg.index || !is_visible(pg.pool, *row))) row.reset();
+  if (row && find_row_pg(pg.pool, key, *row) != pg) row.reset();
   return row;
 }
 
+absl::InlinedVector<SourceId, 2> ObjectIndex::list_key_generations(PgId pg,
+                                                                   std::string_view key) const {
+  absl::InlinedVector<SourceId, 2> ids = {{pg, get_generation(pg)}};
+  const std::span<const SourceId> sources = state_.splits.get_sources(pg);
+  if (!sources.empty() && state_.splits.has_key(pg, key)) {
+    ids.insert(ids.end(), sources.begin(), sources.end());
+  }
+  return ids;
+}
+
 std::optional<RecordExtent> ObjectIndex::find_extent(PgId pg, std::string_view key) const {
-  return locations_.find_extent(locations_.hash_key(get_generation(pg), key));
+  for (const SourceId id : list_key_generations(pg, key)) {
+    if (auto extent = locations_.find_extent(locations_.hash_key(id.generation, key)))
+      return extent;
+  }
+  return std::nullopt;
 }
 
 std::optional<bool> ObjectIndex::has_location(PgId pg, std::string_view key,
                                               const RecordLocation& location) const {
-  const std::optional<bool> is_current =
-      locations_.has_location(locations_.hash_key(get_generation(pg), key), location);
   // An invisible row has another hash, and keeps its record until it is removed.
-  if (is_current == false && !state_.dropped_generations.empty()) return std::nullopt;
-  return is_current;
+  bool is_certain = state_.dropped_generations.empty() && state_.sources.empty();
+  for (const SourceId id : list_key_generations(pg, key)) {
+    const std::optional<bool> is_current =
+        locations_.has_location(locations_.hash_key(id.generation, key), location);
+    if (is_current == true) return true;
+    is_certain &= is_current.has_value();
+  }
+  return is_certain ? std::optional(false) : std::nullopt;
 }
 
 void ObjectIndex::cache_row(PgId pg, const StoredObject& object, const RecordLocation& location) {
-  if (has_location(pg, object.key, location) != true || is_row_buffered(pg, object.key)) return;
-  const ObjectRow row{pg.index, get_generation(pg), object.info, location};
-  index_.cache_value(make_object_row_key(pg.pool, object.key), encode_stored(row).view());
+  for (const SourceId id : list_key_generations(pg, object.key)) {
+    if (locations_.has_location(locations_.hash_key(id.generation, object.key), location) != true ||
+        is_row_buffered(pg, object.key)) {
+      continue;
+    }
+    const ObjectRow row{id.pg.index, id.generation, object.info, location};
+    index_.cache_value(make_object_row_key(pg.pool, object.key), encode_stored(row).view());
+  }
 }
 
-bool ObjectIndex::is_visible(PoolId pool, const ObjectRow& row) const {
-  const auto position = state_.pgs.find(PgId{pool, row.pg_index});
-  return position != state_.pgs.end() && position->second.generation == row.generation;
+std::optional<PgId> ObjectIndex::find_row_pg(PoolId pool, std::string_view key,
+                                             const ObjectRow& row) const {
+  const SourceId id = row.get_source_id(pool);
+  if (get_generation(id.pg) == id.generation) return id.pg;
+  if (!state_.sources.contains(id)) return std::nullopt;
+  return state_.splits.find_heir(id, get_key_hash(key));
 }
 
 Task<SequenceScan> ObjectIndex::scan_sequences(PgId pg, SequenceRange range, size_t max_count,
@@ -227,10 +268,10 @@ Task<void> ObjectIndex::verify_rows(
     absl::FunctionRef<Task<void>(const std::vector<ObjectRowEntry>&)> visit_rows) {
   const std::string prefix{IndexKey(IndexTable::Objects)};
   verification_ = {prefix};
-  for (const auto& [pg, pg_state] : state_.pgs) {
-    VersionDigest& remainder = verification_->remainders[pg_state.generation];
-    remainder = pg_state.range_digests.sum_digests();
-    remainder += {pg_state.object_count, pg_state.object_hash_sum};
+  for (const auto& [id, totals] : state_.list_totals()) {
+    VersionDigest& remainder = verification_->remainders[id.generation];
+    remainder = totals->range_digests.sum_digests();
+    remainder += {totals->object_count, totals->object_hash_sum};
   }
   while (verification_) {
     const std::vector<ObjectRowEntry> entries =
@@ -247,20 +288,21 @@ std::vector<ObjectRowEntry> ObjectIndex::verify_step(ScanStep step) {
     if (step.get_value().empty()) continue;
     const auto [pool, key] = parse_object_row_key(step.get_key());
     ObjectRow row = decode_object_row(step.get_value());
-    if (!is_visible(pool, row)) continue;
+    if (find_totals(row.get_source_id(pool)) == nullptr) continue;
     remainders[row.generation] += -compute_row_digest(key, row.info);
     if (row.has_record()) {
       locations_.verify_location(locations_.hash_key(row.generation, key), row.location);
     }
-    entries.push_back({{pool, row.pg_index}, std::string(key), std::move(row)});
+    const std::optional<PgId> pg = find_row_pg(pool, key, row);
+    if (pg) entries.push_back({*pg, std::string(key), std::move(row)});
   }
   if (const std::optional<std::string_view> row_key = step.get_next_key()) {
     next_row_key = *row_key;
     return entries;
   }
-  for (const auto& [pg, pg_state] : state_.pgs) {
-    if (remainders[pg_state.generation] == VersionDigest()) continue;
-    index_.report_damage(fmt::format("the object rows of pg {} do not match their digest", pg));
+  for (const auto& [id, totals] : state_.list_totals()) {
+    if (remainders[id.generation] == VersionDigest()) continue;
+    index_.report_damage(fmt::format("the object rows of pg {} do not match their digest", id.pg));
   }
   verification_.reset();
   return entries;
@@ -279,13 +321,22 @@ void ObjectIndex::update_verification(PoolId pool, std::string_view key, const O
 PgContents ObjectIndex::get_contents(PgId pg) const {
   const auto position = state_.pgs.find(pg);
   if (position == state_.pgs.end()) return {};
-  const IndexedPg& pg_state = position->second;
-  return {{pg_state.object_count, pg_state.object_hash_sum},
-          pg_state.usage,
-          static_cast<uint64_t>(std::max<int64_t>(pg_state.upload_bytes, 0)),
-          pg_state.overhead_bytes,
-          pg_state.locator_digest,
-          pg_state.coded_bytes};
+  PgContents contents{.is_estimate = is_migrating(pg)};
+  int64_t upload_bytes = 0;
+  const auto add_totals = [&](SourceId id, const IndexedPg& totals) {
+    const auto get_share = [&](auto total) { return estimate_share(total, id, pg); };
+    // With the whole digests of the sources, two stores that agree still have the same versions.
+    contents.digest += {totals.object_count, totals.object_hash_sum};
+    contents.locator_digest += totals.locator_digest;
+    contents.usage += {get_share(totals.usage.object_count), get_share(totals.usage.size_bytes)};
+    contents.overhead_bytes += get_share(totals.overhead_bytes);
+    contents.coded_bytes += get_share(totals.coded_bytes);
+    upload_bytes += get_share(totals.upload_bytes);
+  };
+  add_totals({pg, position->second.generation}, position->second);
+  for (const SourceId id : state_.splits.get_sources(pg)) add_totals(id, state_.sources.at(id));
+  contents.upload_bytes = std::max<int64_t>(upload_bytes, 0);
+  return contents;
 }
 
 Generation ObjectIndex::get_generation(PgId pg) const {
@@ -302,10 +353,14 @@ IndexedPg& ObjectIndex::get_or_create_pg(PgId pg) {
 void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
                                  const RecordLocation& location, bool lacks_space) {
   const std::string& key = object.key;
+  if (!state_.splits.has_key(pg, key)) {
+    RECKON_COUNT_EVENT("store_sibling_version_ignored");
+    return;
+  }
   locations_.prefetch_entry(locations_.hash_key(get_generation(pg), key));
   const std::optional<ObjectRow> old_row = find_any_row(pg.pool, key);
   const ObjectInfo* const old_info =
-      old_row && is_visible(pg.pool, *old_row) ? &old_row->info : nullptr;
+      old_row && find_row_pg(pg.pool, key, *old_row) ? &old_row->info : nullptr;
   if (old_info != nullptr && old_info->sequence > object.info.sequence) return;
 
   const ObjectRow row{pg.index, get_or_create_pg(pg).generation, object.info,
@@ -314,9 +369,13 @@ void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
     cache_.erase_object(pg, key);
     if (is_corrupt(pg, key)) remove_corruption_mark({pg, key});
   }
-  if (old_info != nullptr && *old_info == object.info) {
+  const bool is_same_version = old_info != nullptr && *old_info == object.info;
+  if (is_same_version && old_row->generation == row.generation) {
     unlink_location(pg.pool, key, *old_row);
-    link_location(pg, key, row);
+    link_location(pg.pool, key, row);
+  } else if (is_same_version) {
+    unlink_row(pg.pool, key, *old_row);
+    link_row(pg.pool, key, row);
   } else {
     const ObjectKind old_kind = old_info == nullptr ? ObjectKind::Tombstone : old_info->kind;
     if (old_kind == ObjectKind::Manifest && manifest_listener_) manifest_listener_(pg, key);
@@ -330,19 +389,20 @@ void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
       empty_ranges_.record_creation(pg.pool, key);
     }
     if (old_row) unlink_row(pg.pool, key, *old_row);
-    link_row(pg, key, row);
+    link_row(pg.pool, key, row);
   }
   index_.put_value(make_object_row_key(pg.pool, key), encode_stored(row).view());
   if (object.info.is_disputed) mark_corrupt(pg, key);
 }
 
-void ObjectIndex::link_row(PgId pg, std::string_view key, const ObjectRow& row) {
+void ObjectIndex::link_row(PoolId pool, std::string_view key, const ObjectRow& row) {
   const Sequence sequence = row.info.sequence;
-  IndexedPg& pg_state = state_.pgs.at(pg);
+  const PgId pg{pool, row.pg_index};
+  IndexedPg& pg_state = *find_totals(row.get_source_id(pool));
   sequences_.put_row(row.generation, sequence, key, !row.info.exists());
   pg_state.add_version(key, row.info);
-  update_verification(pg.pool, key, row, /*is_added=*/true);
-  link_location(pg, key, row);
+  update_verification(pool, key, row, /*is_added=*/true);
+  link_location(pool, key, row);
   if (row.info.exists()) {
     ++state_.object_count;
     return;
@@ -355,35 +415,36 @@ void ObjectIndex::link_row(PgId pg, std::string_view key, const ObjectRow& row) 
 void ObjectIndex::unlink_row(PoolId pool, std::string_view key, const ObjectRow& row) {
   sequences_.erase_row(row.generation, row.info.sequence, key);
   unlink_location(pool, key, row);
-  if (!is_visible(pool, row)) return;
-  state_.pgs.at(PgId{pool, row.pg_index}).remove_version(key, row.info);
+  IndexedPg* const totals = find_totals(row.get_source_id(pool));
+  if (totals == nullptr) return;
+  totals->remove_version(key, row.info);
   update_verification(pool, key, row, /*is_added=*/false);
   if (row.info.exists()) --state_.object_count;
 }
 
-void ObjectIndex::link_location(PgId pg, std::string_view key, const ObjectRow& row) {
+void ObjectIndex::link_location(PoolId pool, std::string_view key, const ObjectRow& row) {
+  IndexedPg& totals = *find_totals(row.get_source_id(pool));
   if (row.is_placeholder()) {
-    state_.pgs.at(pg).placeholders.add(SequenceRange{row.info.sequence - 1, row.info.sequence});
+    totals.placeholders.add(SequenceRange{row.info.sequence - 1, row.info.sequence});
   } else if (row.info.exists()) {
     segments_.add_live_bytes(row.location.position.segment, row.location.get_size());
     locations_.add_location(locations_.hash_key(row.generation, key), row.location);
     state_.data_bytes += row.location.data_size;
-    state_.pgs.at(pg).overhead_bytes += get_overhead_bytes(key, row);
+    totals.overhead_bytes += get_overhead_bytes(key, row);
   }
 }
 
 void ObjectIndex::unlink_location(PoolId pool, std::string_view key, const ObjectRow& row) {
+  IndexedPg* const totals = find_totals(row.get_source_id(pool));
   if (row.is_placeholder()) {
-    if (!is_visible(pool, row)) return;
-    state_.pgs.at(PgId{pool, row.pg_index})
-        .placeholders.remove(SequenceRange{row.info.sequence - 1, row.info.sequence});
+    if (totals == nullptr) return;
+    totals->placeholders.remove(SequenceRange{row.info.sequence - 1, row.info.sequence});
   } else if (row.info.exists()) {
     segments_.add_live_bytes(row.location.position.segment,
                              -static_cast<int64_t>(row.location.get_size()));
     locations_.remove_location(locations_.hash_key(row.generation, key), row.location);
     state_.data_bytes -= row.location.data_size;
-    if (!is_visible(pool, row)) return;
-    state_.pgs.at(PgId{pool, row.pg_index}).overhead_bytes -= get_overhead_bytes(key, row);
+    if (totals != nullptr) totals->overhead_bytes -= get_overhead_bytes(key, row);
   }
 }
 
@@ -396,7 +457,7 @@ bool ObjectIndex::check_liveness(PgId pg, std::string_view key, const RecordLoca
   if (const std::optional<bool> is_current = has_location(pg, key, location)) return *is_current;
   const auto row = find_any_row(pg.pool, key);
   if (!row || row->location != location) return false;
-  if (is_visible(pg.pool, *row)) return true;
+  if (find_row_pg(pg.pool, key, *row)) return true;
   erase_row(pg.pool, key, *row);
   return false;
 }
@@ -414,6 +475,11 @@ void ObjectIndex::drop_pg(PgId pg) {
   if (node.empty()) return;
   state_.dropped_generations.emplace(node.mapped().generation, pg.pool);
   state_.object_count -= node.mapped().object_count;
+  state_.splits.sources_by_pg.erase(pg);
+  forget_pg(pg);
+}
+
+void ObjectIndex::forget_pg(PgId pg) {
   cache_.erase_pg(pg);
   state_.purgeable_pgs.erase(pg);
   for (auto* const keys : {&state_.corrupt_keys, &last_listed_keys_, &displaceable_keys_}) {
@@ -424,8 +490,8 @@ void ObjectIndex::drop_pg(PgId pg) {
 void ObjectIndex::set_purge_floor(PgId pg, Sequence floor) {
   IndexedPg& pg_state = get_or_create_pg(pg);
   pg_state.purge_floor = floor;
-  // Above the floor, copies may still fill the gap between two ranges.
-  pg_state.range_digests.merge_ranges(floor);
+  // Copies above the floor, and migrating rows, may still fill the gap between two ranges.
+  if (!is_migrating(pg)) pg_state.range_digests.merge_ranges(floor);
   schedule_purge(pg, pg_state);
 }
 
@@ -534,7 +600,11 @@ std::vector<IndexedObject> ObjectIndex::list_corrupt_objects(size_t max_count) {
 
 RangeSet ObjectIndex::list_placeholders(PgId pg) const {
   const auto position = state_.pgs.find(pg);
-  return position == state_.pgs.end() ? RangeSet() : position->second.placeholders;
+  RangeSet sequences = position == state_.pgs.end() ? RangeSet() : position->second.placeholders;
+  for (const SourceId id : state_.splits.get_sources(pg)) {
+    sequences.add(state_.sources.at(id).placeholders);
+  }
+  return sequences;
 }
 
 }  // namespace reckon

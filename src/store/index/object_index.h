@@ -9,6 +9,7 @@
 #include "store/index/location_table.h"
 #include "store/index/object_cache.h"
 #include "store/index/sequence_table.h"
+#include "store/index/split_table.h"
 #include "store/log/segment_table.h"
 
 namespace reckon {
@@ -26,6 +27,8 @@ struct ObjectRow {
 
   bool is_placeholder() const { return info.exists() && location.header_size == 0; }
   bool has_record() const { return info.exists() && !is_placeholder(); }
+  // Names the generation of the row, whether or not its pg has split.
+  SourceId get_source_id(PoolId pool) const { return {{pool, pg_index}, generation}; }
 };
 
 ObjectRow decode_object_row(std::string_view value);
@@ -88,6 +91,15 @@ class ObjectIndex {
     bool has_overhead_bytes = false;
     // Since the last scrub began, damage was found whose keys `corrupt_keys` lacks.
     bool has_unlisted_corruption = false;
+    // These two need feature level 5. A source's totals, and `object_count`, include the rows of
+    // its dropped descendants until those are erased.
+    std::map<SourceId, IndexedPg> sources;
+    SplitTable splits;
+
+    // Returns the totals of a pg's present generation or of a source, or null.
+    const IndexedPg* find_totals(SourceId id) const;
+    // Returns those of every pg and source.
+    std::vector<std::pair<SourceId, const IndexedPg*>> list_totals() const;
   };
 
   ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, LocationTable& locations,
@@ -122,8 +134,10 @@ class ObjectIndex {
       absl::FunctionRef<Task<void>(const std::vector<ObjectRowEntry>&)> visit_rows);
   PgContents get_contents(PgId pg) const;
   EmptyRangeTable& get_empty_ranges() { return empty_ranges_; }
-  // Returns false if `row`, a row of `pool`, belongs to a pg that has been dropped.
-  bool is_visible(PoolId pool, const ObjectRow& row) const;
+  // Returns the pg of `row`, the row of `key`. It is invisible if that pg has been dropped.
+  std::optional<PgId> find_row_pg(PoolId pool, std::string_view key, const ObjectRow& row) const;
+  // Returns the row of `key` even if it is invisible.
+  std::optional<ObjectRow> find_any_row(PoolId pool, std::string_view key);
 
   // These three use only the LocationTable. The record of the first may be that of another key.
   std::optional<RecordExtent> find_extent(PgId pg, std::string_view key) const;
@@ -133,8 +147,8 @@ class ObjectIndex {
   // If the record of `object` at `location` is current, puts its row in the cache of the index.
   void cache_row(PgId pg, const StoredObject& object, const RecordLocation& location);
 
-  // Makes `object` current, unless its key has a higher version. An empty `location` makes it a
-  // placeholder.
+  // Makes `object` current, unless its key has a higher version or a split has given it to another
+  // pg. An empty `location` makes it a placeholder.
   void insert_version(PgId pg, const StoredObject& object, const RecordLocation& location,
                       bool lacks_space = false);
   // Returns whether the current version of `key` is at `location`. Removes an invisible row for
@@ -149,6 +163,28 @@ class ObjectIndex {
   bool has_obsolete_rows() const;
   // Removes up to `max_count` keys of one pg.
   Task<void> remove_obsolete_rows(size_t max_count);
+
+  // Leaves the rows of `pg` as a source.
+  void split_pg(PgId pg, uint32_t pool_pg_count);
+  void record_pool_pg_count(PoolId pool, uint32_t pg_count);
+  // Returns the pg that now has the role of `pg` in a record of `key`.
+  PgId resolve_pg(PgId pg, std::string_view key) const;
+  bool is_migrating(PgId pg) const { return !state_.splits.get_sources(pg).empty(); }
+  // Returns a sequence number above which no source has a row of `pg`. The two sequence scans see
+  // no row of a source.
+  Sequence get_unmigrated_bound(PgId pg) const;
+  // Returns the source that determines this bound.
+  std::optional<SourceId> find_next_source(PgId pg) const;
+  // These three move the newest digest range of a source to its descendants. The last removes a
+  // source that is empty, and takes the start of the range.
+  SequenceSelection begin_range_migration(SourceId source) const;
+  Task<void> move_source_rows(SequenceSelection& remainder, size_t max_count);
+  void finish_range_migration(SourceId source, Sequence after);
+
+  // These two rebuild an index. The first gives an empty one the pgs and sources of `state`,
+  // without rows. The second ignores a row of any other generation, or of a key that has one.
+  void restore_generations(const State& state);
+  void restore_row(PoolId pool, std::string_view key, const ObjectRow& row);
 
   // Marks the current version of `key`, until it is replaced or a later mark displaces it.
   void mark_corrupt(PgId pg, std::string_view key);
@@ -183,12 +219,16 @@ class ObjectIndex {
   IndexedPg& get_or_create_pg(PgId pg);
   // Returns 0 for a pg without rows.
   Generation get_generation(PgId pg) const;
-  std::optional<ObjectRow> find_any_row(PoolId pool, std::string_view key);
+  IndexedPg* find_totals(SourceId id) { return const_cast<IndexedPg*>(state_.find_totals(id)); }
+  // Returns the generation of `pg`, and then the sources that may have its row of `key`.
+  absl::InlinedVector<SourceId, 2> list_key_generations(PgId pg, std::string_view key) const;
+  // Removes `pg` from the caches and from the sets of corrupt keys and purgeable pgs.
+  void forget_pg(PgId pg);
   // These two add and remove everything that `row` contributes, except the row itself.
-  void link_row(PgId pg, std::string_view key, const ObjectRow& row);
+  void link_row(PoolId pool, std::string_view key, const ObjectRow& row);
   void unlink_row(PoolId pool, std::string_view key, const ObjectRow& row);
   // These two do so for its location alone.
-  void link_location(PgId pg, std::string_view key, const ObjectRow& row);
+  void link_location(PoolId pool, std::string_view key, const ObjectRow& row);
   void unlink_location(PoolId pool, std::string_view key, const ObjectRow& row);
   void erase_row(PoolId pool, std::string_view key, const ObjectRow& row);
   // Returns the object row of the version that `row` names, or reports damage to the index.

@@ -2,6 +2,12 @@
 
 namespace reckon {
 
+PgId RecordRows::resolve_pg(LogRecord& record) const {
+  const PgId pg = *find_record_pg(record);
+  const std::string& key = find_record_object(record)->key;
+  return pg.is_shard_set() ? shards_.resolve_set(pg, key) : objects_.resolve_pg(pg, key);
+}
+
 std::optional<IndexKey> RecordRows::find_row_key(LogRecord& record) const {
   if (const auto* const erasure = std::get_if<log_record::EraseVersion>(&record)) {
     return shards_.make_row_key(erasure->pg, erasure->id.version);
@@ -14,7 +20,7 @@ std::optional<IndexKey> RecordRows::find_row_key(LogRecord& record) const {
 }
 
 void RecordRows::prefetch_liveness(LocatedRecord& located, Callback<> on_ready) {
-  const PgId pg = *find_record_pg(located.record);
+  const PgId pg = resolve_pg(located.record);
   const StoredObject& object = *find_record_object(located.record);
   if (pg.is_shard_set()) {
     // The row of a live shard is needed too if the set has corruption marks.
@@ -29,29 +35,32 @@ void RecordRows::prefetch_liveness(LocatedRecord& located, Callback<> on_ready) 
 }
 
 bool RecordRows::check_liveness(LocatedRecord& located) {
-  const PgId pg = *find_record_pg(located.record);
-  const StoredObject& object = *find_record_object(located.record);
-  return pg.is_shard_set() ? shards_.check_liveness(pg, object.info.sequence, located.location)
-                           : objects_.check_liveness(pg, object.key, located.location);
+  if (const auto* const shard = std::get_if<log_record::InsertShard>(&located.record)) {
+    return shards_.check_liveness(*shard, located.location);
+  }
+  return objects_.check_liveness(resolve_pg(located.record),
+                                 find_record_object(located.record)->key, located.location);
 }
 
 void RecordRows::cache_row(LocatedRecord& located) {
   if (const auto* const shard = std::get_if<log_record::InsertShard>(&located.record)) {
     return shards_.cache_row(*shard, located.location);
   }
-  objects_.cache_row(*find_record_pg(located.record), *find_record_object(located.record),
+  objects_.cache_row(resolve_pg(located.record), *find_record_object(located.record),
                      located.location);
 }
 
 void RecordRows::move_row(LocatedRecord& original, const RecordLocation& location) {
   cache_row(original);
-  const PgId pg = *find_record_pg(original.record);
-  if (pg.is_shard_set()) return shards_.apply_record(original.record, location);
+  const PgId pg = resolve_pg(original.record);
+  if (const auto* const shard = std::get_if<log_record::InsertShard>(&original.record)) {
+    return shards_.insert_row(pg, shard->object.info.sequence, make_shard_row(*shard, location));
+  }
   objects_.insert_version(pg, *find_record_object(original.record), location);
 }
 
 void RecordRows::mark_corrupt(LocatedRecord& located) {
-  const PgId pg = *find_record_pg(located.record);
+  const PgId pg = resolve_pg(located.record);
   const StoredObject& object = *find_record_object(located.record);
   const LogPosition position = located.location.position;
   if (pg.is_shard_set()) return shards_.mark_corrupt(pg, object.info.sequence, position);

@@ -10,6 +10,8 @@ class RecordRows {
  public:
   RecordRows(ObjectIndex& objects, ShardIndex& shards) : objects_(objects), shards_(shards) {}
 
+  // Returns the pg or shard set of `record`, or the descendant that has its key after a split.
+  PgId resolve_pg(LogRecord& record) const;
   // Returns the key of the row that `record` changes, if any.
   std::optional<IndexKey> find_row_key(LogRecord& record) const;
   // Calls `on_ready`, possibly inside this call, when check_liveness() will not wait for the disk.

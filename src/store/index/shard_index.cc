@@ -4,6 +4,7 @@
 
 #include "common/assertion.h"
 #include "common/event_counter.h"
+#include "common/result.h"
 #include "common/stored_value.h"
 
 namespace reckon {
@@ -37,6 +38,14 @@ ShardRow make_shard_row(const log_record::InsertShard& record, const RecordLocat
   return {record.locator.content_hash, get_key_hash(record.object.key), location};
 }
 
+std::vector<std::pair<SourceId, const IndexedSet*>> ShardIndex::State::list_totals() const {
+  std::vector<std::pair<SourceId, const IndexedSet*>> list;
+  list.reserve(sets.size() + sources.size());
+  for (const auto& [id, set] : sets) list.emplace_back(SourceId{id, set.generation}, &set);
+  for (const auto& [id, set] : sources) list.emplace_back(id, &set);
+  return list;
+}
+
 Generation ShardIndex::get_generation(PgId set) const {
   const auto position = state_.sets.find(set);
   return position == state_.sets.end() ? 0 : position->second.generation;
@@ -44,7 +53,40 @@ Generation ShardIndex::get_generation(PgId set) const {
 
 ShardSetContents ShardIndex::get_contents(PgId set) const {
   const auto position = state_.sets.find(set);
-  return position == state_.sets.end() ? ShardSetContents() : position->second.contents;
+  if (position == state_.sets.end()) return {};
+  ShardSetContents contents = position->second.contents;
+  for (const SourceId id : state_.splits.get_sources(set)) {
+    const ShardSetContents& inherited = state_.sources.at(id).contents;
+    contents.digest += inherited.digest;
+    contents.size_bytes += estimate_share(inherited.size_bytes, id, set);
+    contents.corrupt_count += inherited.corrupt_count;
+  }
+  return contents;
+}
+
+absl::InlinedVector<SourceId, 2> ShardIndex::list_generations(PgId set) const {
+  absl::InlinedVector<SourceId, 2> ids = {{set, get_generation(set)}};
+  const std::span<const SourceId> sources = state_.splits.get_sources(set);
+  ids.insert(ids.end(), sources.begin(), sources.end());
+  return ids;
+}
+
+IndexedSet& ShardIndex::get_totals(SourceId id) {
+  const auto source = state_.sources.find(id);
+  return source == state_.sources.end() ? state_.sets.at(id.pg) : source->second;
+}
+
+Result<void> ShardIndex::check_no_relative(PgId set) const {
+  const auto& sets = state_.sets;
+  if (sets.contains(set) || !(find_ancestor_in(sets, set) || has_descendant_in(sets, set)))
+    return {};
+  return make_error(ErrorCode::Unavailable, "the store has an ancestor or a descendant of set {}",
+                    set);
+}
+
+PgId ShardIndex::resolve_set(PgId set, std::string_view key) const {
+  if (!state_.splits.has_splits(set.pool)) return set;
+  return state_.splits.resolve_pg(set, get_key_hash(key), state_.sets);
 }
 
 IndexKey ShardIndex::make_row_key(PgId set, Sequence version) const {
@@ -52,13 +94,33 @@ IndexKey ShardIndex::make_row_key(PgId set, Sequence version) const {
 }
 
 void ShardIndex::prefetch_row(PgId set, Sequence version, Callback<> on_ready) {
+  for (const SourceId id : state_.splits.get_sources(set)) {
+    on_ready = [this, id, version, on_ready = std::move(on_ready)]() mutable {
+      index_.prefetch_value(make_shard_row_key(id.generation, version), std::move(on_ready));
+    };
+  }
   index_.prefetch_value(make_row_key(set, version), std::move(on_ready));
 }
 
-std::optional<ShardRow> ShardIndex::find_row(PgId set, Sequence version) {
-  const std::string_view value = index_.find_value(make_row_key(set, version));
+std::optional<ShardRow> ShardIndex::find_generation_row(Generation generation, Sequence version) {
+  const std::string_view value = index_.find_value(make_shard_row_key(generation, version));
   if (value.empty()) return std::nullopt;
   return decode_shard_row(value);
+}
+
+std::optional<ShardIndex::FoundRow> ShardIndex::find_owned_row(PgId set, Sequence version) {
+  for (const SourceId id : list_generations(set)) {
+    const std::optional<ShardRow> row = find_generation_row(id.generation, version);
+    if (row && (id.pg == set || state_.splits.find_heir(id, row->key_hash) == set)) {
+      return FoundRow{id, *row};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<ShardRow> ShardIndex::find_row(PgId set, Sequence version) {
+  const std::optional<FoundRow> found = find_owned_row(set, version);
+  return found ? std::optional(found->row) : std::nullopt;
 }
 
 Task<ShardIndex::RowScan> ShardIndex::scan_generation(Generation generation, Sequence first_version,
@@ -88,7 +150,8 @@ Task<ShardIndex::RowScan> ShardIndex::scan_rows(PgId set, Sequence first_version
 Task<void> ShardIndex::verify_rows(PgId set,
                                    absl::FunctionRef<Task<void>(const RowScan&)> visit_rows) {
   const Generation generation = get_generation(set);
-  verification_ = {generation, 0, get_contents(set).digest};
+  if (generation == 0) co_return;
+  verification_ = {generation, 0, state_.sets.at(set).contents.digest};
   while (true) {
     const RowScan scan =
         co_await scan_generation(generation, verification_.next_version, kVerifiedRowsPerStep);
@@ -112,16 +175,29 @@ uint64_t ShardIndex::hash_key(Generation generation, Sequence version) const {
 }
 
 std::optional<RecordExtent> ShardIndex::find_extent(PgId set, Sequence version) const {
-  return locations_.find_extent(hash_key(get_generation(set), version));
+  for (const SourceId id : list_generations(set)) {
+    if (auto extent = locations_.find_extent(hash_key(id.generation, version))) return extent;
+  }
+  return std::nullopt;
 }
 
 std::optional<bool> ShardIndex::has_location(PgId set, Sequence version,
                                              const RecordLocation& location) const {
-  return locations_.has_location(hash_key(get_generation(set), version), location);
+  std::optional<bool> result = false;
+  for (const SourceId id : list_generations(set)) {
+    const std::optional<bool> is_live =
+        locations_.has_location(hash_key(id.generation, version), location);
+    if (is_live == true) return true;
+    if (!is_live) result.reset();
+  }
+  return result;
 }
 
-bool ShardIndex::check_liveness(PgId set, Sequence version, const RecordLocation& location) {
-  release_record(set, version, location);
+bool ShardIndex::check_liveness(const log_record::InsertShard& record,
+                                const RecordLocation& location) {
+  release_record(record, location);
+  const PgId set = resolve_set(record.pg, record.object.key);
+  const Sequence version = record.object.info.sequence;
   if (const std::optional<bool> is_live = has_location(set, version, location)) return *is_live;
   const std::optional<ShardRow> row = find_row(set, version);
   return row && row->location == location;
@@ -129,14 +205,16 @@ bool ShardIndex::check_liveness(PgId set, Sequence version, const RecordLocation
 
 void ShardIndex::cache_row(const log_record::InsertShard& record, const RecordLocation& location) {
   const Sequence version = record.object.info.sequence;
+  const PgId set = resolve_set(record.pg, record.object.key);
   // Only the index knows which row has a mark.
-  if (get_contents(record.pg).corrupt_count > 0 ||
-      has_location(record.pg, version, location) != true ||
-      index_.is_value_buffered(make_row_key(record.pg, version))) {
-    return;
+  if (get_contents(set).corrupt_count > 0) return;
+  for (const SourceId id : list_generations(set)) {
+    const IndexKey row_key = make_shard_row_key(id.generation, version);
+    if (locations_.has_location(hash_key(id.generation, version), location) == true &&
+        !index_.is_value_buffered(row_key)) {
+      index_.cache_value(row_key, encode_stored(make_shard_row(record, location)).view());
+    }
   }
-  index_.cache_value(make_row_key(record.pg, version),
-                     encode_stored(make_shard_row(record, location)).view());
 }
 
 void ShardIndex::apply_record(const LogRecord& record, const RecordLocation& location) {
@@ -147,27 +225,84 @@ void ShardIndex::apply_record(const LogRecord& record, const RecordLocation& loc
                {placeholder->id.content_hash, placeholder->key_hash, {}, /*is_corrupt=*/true});
   } else if (const auto* erasure = std::get_if<log_record::EraseVersion>(&record)) {
     erase_row(erasure->pg, erasure->id);
+  } else if (const auto* split = std::get_if<log_record::SplitPg>(&record)) {
+    split_set(split->pg, split->pool_pg_count);
   } else if (const auto set = state_.sets.extract(std::get<log_record::DropPg>(record).pg)) {
     state_.dropped_generations.emplace(set.key(), set.mapped().generation);
+    state_.splits.sources_by_pg.erase(set.key());
   }
 }
 
+void ShardIndex::split_set(PgId set, uint32_t pool_pg_count) {
+  const auto parent = state_.sets.extract(set);
+  if (parent.empty()) return;
+  for (const PgId child : {set.get_lower_child(), set.get_upper_child()}) {
+    state_.sets[child].generation = ++state_.last_generation;
+  }
+  std::optional<SourceId> source;
+  if (parent.mapped().contents.digest != VersionDigest()) {
+    source = {set, parent.mapped().generation};
+    state_.sources.emplace(*source, parent.mapped());
+  }
+  state_.splits.record_split(set, pool_pg_count, source);
+}
+
+Task<std::optional<Sequence>> ShardIndex::move_source_rows(SourceId source, Sequence first_version,
+                                                           size_t max_count) {
+  const RowScan scan = co_await scan_generation(source.generation, first_version, max_count);
+  for (const ShardRowEntry& entry : scan.entries) {
+    remove_row(source, entry.version, entry.row);
+    if (const std::optional<PgId> heir = state_.splits.find_heir(source, entry.row.key_hash)) {
+      RECKON_COUNT_EVENT("store_shard_row_migrated");
+      add_row({*heir, get_generation(*heir)}, entry.version, entry.row);
+    }
+  }
+  if (scan.next_version) co_return scan.next_version;
+  // No row enters a source, so its digest shows whether the scan was complete.
+  if (state_.sources.at(source).contents.digest != VersionDigest()) {
+    index_.report_damage(
+        fmt::format("the rows of split shard set {} do not match their digest", source.pg));
+  } else {
+    state_.sources.erase(source);
+    state_.splits.remove_source(source);
+  }
+  co_return std::nullopt;
+}
+
+void ShardIndex::restore_generations(const State& state) {
+  state_.last_generation = state.last_generation;
+  state_.splits = state.splits;
+  for (const auto& [id, set] : state.sets) state_.sets[id].generation = set.generation;
+  for (const auto& [id, set] : state.sources) state_.sources[id].generation = id.generation;
+}
+
+void ShardIndex::restore_row(SourceId id, Sequence version, const ShardRow& row) {
+  if (!find_generation_row(id.generation, version)) add_row(id, version, row);
+}
+
+void ShardIndex::add_row(SourceId id, Sequence version, const ShardRow& row) {
+  count_visible_row(get_totals(id), {id.generation, version, row}, 1);
+  index_.put_value(make_shard_row_key(id.generation, version), encode_stored(row).view());
+}
+
+void ShardIndex::remove_row(SourceId id, Sequence version, const ShardRow& row) {
+  count_visible_row(get_totals(id), {id.generation, version, row}, -1);
+  index_.erase_value(make_shard_row_key(id.generation, version));
+}
+
 void ShardIndex::insert_row(PgId set, Sequence version, const ShardRow& row) {
-  const std::optional<ShardRow> old_row = find_row(set, version);
-  if (old_row && (old_row->content_hash != row.content_hash || !row.has_record())) return;
+  const std::optional<FoundRow> old = find_owned_row(set, version);
+  if (old && (old->row.content_hash != row.content_hash || !row.has_record())) return;
   IndexedSet& indexed = state_.sets[set];
   if (indexed.generation == 0) indexed.generation = ++state_.last_generation;
-  if (old_row) count_visible_row(indexed, {indexed.generation, version, *old_row}, -1);
-  count_visible_row(indexed, {indexed.generation, version, row}, 1);
-  index_.put_value(make_shard_row_key(indexed.generation, version), encode_stored(row).view());
+  if (old) remove_row(old->owner, version, old->row);
+  add_row({set, indexed.generation}, version, row);
 }
 
 void ShardIndex::erase_row(PgId set, ShardId id) {
-  const std::optional<ShardRow> row = find_row(set, id.version);
-  if (!row || row->content_hash != id.content_hash) return;
-  IndexedSet& indexed = state_.sets.at(set);
-  count_visible_row(indexed, {indexed.generation, id.version, *row}, -1);
-  index_.erase_value(make_shard_row_key(indexed.generation, id.version));
+  const std::optional<FoundRow> found = find_owned_row(set, id.version);
+  if (!found || found->row.content_hash != id.content_hash) return;
+  remove_row(found->owner, id.version, found->row);
 }
 
 void ShardIndex::erase_invisible_row(const ShardRowEntry& entry) {
@@ -175,17 +310,31 @@ void ShardIndex::erase_invisible_row(const ShardRowEntry& entry) {
   index_.erase_value(make_shard_row_key(entry.generation, entry.version));
 }
 
-void ShardIndex::release_record(PgId set, Sequence version, const RecordLocation& location) {
+void ShardIndex::release_record(const log_record::InsertShard& record,
+                                const RecordLocation& location) {
   const auto& dropped = state_.dropped_generations;
-  for (auto position = dropped.lower_bound({set, 0});
-       position != dropped.end() && position->first == set; ++position) {
-    const Generation generation = position->second;
-    std::optional<bool> has_row = locations_.has_location(hash_key(generation, version), location);
-    if (!has_row) {
-      const std::string_view value = index_.find_value(make_shard_row_key(generation, version));
-      has_row = !value.empty() && decode_shard_row(value).location == location;
+  if (dropped.empty() && state_.sources.empty()) return;
+  const Sequence version = record.object.info.sequence;
+  const uint64_t key_hash = get_key_hash(record.object.key);
+  const auto has_row = [&](Generation generation) {
+    const auto is_located = locations_.has_location(hash_key(generation, version), location);
+    if (is_located) return *is_located;
+    const std::optional<ShardRow> row = find_generation_row(generation, version);
+    return row && row->location == location;
+  };
+  for (const PgId set : state_.splits.list_lineage(record.pg, key_hash)) {
+    for (auto position = dropped.lower_bound({set, 0});
+         position != dropped.end() && position->first == set; ++position) {
+      if (!has_row(position->second)) continue;
+      erase_invisible_row({position->second, version, {.location = location}});
     }
-    if (*has_row) erase_invisible_row({generation, version, {.location = location}});
+    for (auto position = state_.sources.lower_bound({set, 0});
+         position != state_.sources.end() && position->first.pg == set; ++position) {
+      const SourceId id = position->first;
+      if (state_.splits.find_heir(id, key_hash) || !has_row(id.generation)) continue;
+      if (const auto row = find_generation_row(id.generation, version))
+        remove_row(id, version, *row);
+    }
   }
 }
 

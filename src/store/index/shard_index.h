@@ -5,6 +5,7 @@
 #include <set>
 
 #include "store/index/location_table.h"
+#include "store/index/split_table.h"
 #include "store/log/segment_table.h"
 #include "store/shard_store.h"
 
@@ -50,6 +51,12 @@ class ShardIndex {
     // These two include the invisible rows.
     uint64_t row_count = 0;
     uint64_t data_bytes = 0;
+    // A source's contents include the rows of its dropped descendants until those are erased.
+    std::map<SourceId, IndexedSet> sources;
+    SplitTable splits;
+
+    // Returns every set and source.
+    std::vector<std::pair<SourceId, const IndexedSet*>> list_totals() const;
   };
 
   struct RowScan {
@@ -63,12 +70,14 @@ class ShardIndex {
 
   const State& get_state() const { return state_; }
   void restore_state(State state) { state_ = std::move(state); }
+  // While is_migrating(), the size is an estimate, and the rest includes shards of other sets.
   ShardSetContents get_contents(PgId set) const;
 
   IndexKey make_row_key(PgId set, Sequence version) const;
   void prefetch_row(PgId set, Sequence version, Callback<> on_ready);
   std::optional<ShardRow> find_row(PgId set, Sequence version);
-  // The result describes the set at the time that the task completes.
+  // The result describes the set at the time that the task completes. These two see no row of a
+  // source.
   Task<RowScan> scan_rows(PgId set, Sequence first_version, size_t max_count);
   // Passes all rows of `set` to `visit_rows`, and reports damage if they do not match its digest.
   // One call may run at a time.
@@ -79,8 +88,20 @@ class ShardIndex {
   std::optional<RecordExtent> find_extent(PgId set, Sequence version) const;
   std::optional<bool> has_location(PgId set, Sequence version,
                                    const RecordLocation& location) const;
-  bool check_liveness(PgId set, Sequence version, const RecordLocation& location);
+  PgId resolve_set(PgId set, std::string_view key) const;
+  // These two take the id of an ancestor too.
+  bool check_liveness(const log_record::InsertShard& record, const RecordLocation& location);
   void cache_row(const log_record::InsertShard& record, const RecordLocation& location);
+  // Fails with Unavailable if the store has an ancestor or a descendant of `set`.
+  Result<void> check_no_relative(PgId set) const;
+  bool is_migrating(PgId set) const { return !state_.splits.get_sources(set).empty(); }
+  void restore_generations(const State& state);
+  // As ObjectIndex::restore_row(). `id` is a set with its generation, or a source.
+  void restore_row(SourceId id, Sequence version, const ShardRow& row);
+  // Moves up to `max_count` rows of `source` to its descendants, and returns the version at which
+  // to continue. After the last row, removes the source.
+  Task<std::optional<Sequence>> move_source_rows(SourceId source, Sequence first_version,
+                                                 size_t max_count);
 
   // Applies a record whose pg is a shard set.
   void apply_record(const LogRecord& record, const RecordLocation& location);
@@ -103,16 +124,31 @@ class ShardIndex {
     VersionDigest remainder;
   };
 
+  struct FoundRow {
+    // The set itself, or one of its sources.
+    SourceId owner;
+    ShardRow row;
+  };
+
   // Returns 0 for an unknown set.
   Generation get_generation(PgId set) const;
+  // Returns the generation of `set`, and then its sources.
+  absl::InlinedVector<SourceId, 2> list_generations(PgId set) const;
+  IndexedSet& get_totals(SourceId id);
+  std::optional<ShardRow> find_generation_row(Generation generation, Sequence version);
+  std::optional<FoundRow> find_owned_row(PgId set, Sequence version);
+  void split_set(PgId set, uint32_t pool_pg_count);
   Task<RowScan> scan_generation(Generation generation, Sequence first_version, size_t max_count);
   // These two add (`sign` 1) or remove (-1) what a row contributes to the store and to its set.
   void count_row(const ShardRowEntry& entry, int64_t sign);
   void count_visible_row(IndexedSet& set, const ShardRowEntry& entry, int64_t sign);
+  // These two also change the index. `id` is a set with its generation, or a source.
+  void add_row(SourceId id, Sequence version, const ShardRow& row);
+  void remove_row(SourceId id, Sequence version, const ShardRow& row);
   void erase_row(PgId set, ShardId id);
   void erase_invisible_row(const ShardRowEntry& entry);
   // Erases any invisible row that refers to the record at `location`.
-  void release_record(PgId set, Sequence version, const RecordLocation& location);
+  void release_record(const log_record::InsertShard& record, const RecordLocation& location);
 
   Index& index_;
   IndexScanner& scanner_;

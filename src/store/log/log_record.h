@@ -2,6 +2,7 @@
 
 // The records of the segment log. docs/formats.md describes their layout.
 
+#include <bit>
 #include <variant>
 
 #include "protocol/object.h"
@@ -93,6 +94,8 @@ struct AddStage {
   ActivationId predecessor;
   ActivationEnds former_ends;
   std::optional<ClusterTime> max_missing_request_time;
+  // Set only if `pg` has a split depth above 0.
+  uint32_t pool_pg_count = 0;
 };
 
 struct InstallStage {
@@ -189,6 +192,14 @@ struct EraseVersion {
   ShardId id;
 };
 
+// Needs feature level 5. With a shard set, ShardStore::split_set().
+struct SplitPg {
+  PgId pg;
+  uint32_t pool_pg_count = 0;
+
+  bool is_valid() const { return std::has_single_bit(pool_pg_count); }
+};
+
 }  // namespace log_record
 
 // The order of the alternatives is part of the disk format.
@@ -199,7 +210,7 @@ using LogRecord =
                  log_record::AddClaim, log_record::RaisePurgeFloor, log_record::AddRequests,
                  log_record::DropPg, log_record::RaiseRequestFloor, log_record::BatchSummary,
                  log_record::InsertPlaceholder, log_record::InsertShard,
-                 log_record::InsertShardPlaceholder, log_record::EraseVersion>;
+                 log_record::InsertShardPlaceholder, log_record::EraseVersion, log_record::SplitPg>;
 
 struct LocatedRecord {
   static constexpr bool kHasFixedLayout = true;

@@ -3,6 +3,21 @@
 #include "common/result.h"
 
 namespace reckon {
+namespace {
+
+// A record of a sibling does not match, because that may have committed an entry that the pg of the
+// key has discarded.
+const VersionId* find_version(const std::set<VersionId>& versions, PgId record_pg,
+                              const StoredObject& object) {
+  const Sequence sequence = object.info.sequence;
+  for (auto id = versions.lower_bound({PgId(), object.key, sequence});
+       id != versions.end() && id->key == object.key && id->sequence == sequence; ++id) {
+    if (record_pg == id->pg || record_pg.is_ancestor_of(id->pg)) return &*id;
+  }
+  return nullptr;
+}
+
+}  // namespace
 
 Result<std::map<VersionId, LoggedVersion>> find_logged_versions(
     BatchReader& reader, const std::set<SegmentNumber>& segments, LogPosition end,
@@ -20,8 +35,9 @@ Result<std::map<VersionId, LoggedVersion>> find_logged_versions(
     if (object == nullptr || !object->info.exists()) return;
     const LogEntry* const entry = find_record_entry(located.record);
     if (entry != nullptr && entry->outcome != MutationOutcome::Applied) return;
-    const VersionId id{*find_record_pg(located.record), object->key, object->info.sequence};
-    if (!versions.contains(id)) return;
+    const VersionId* const match = find_version(versions, *find_record_pg(located.record), *object);
+    if (match == nullptr) return;
+    const VersionId& id = *match;
     const LogPosition position = located.location.position;
     if (entry != nullptr && copies.contains(id) && copies.at(id).info != object->info) {
       ambiguous_versions.insert(id);

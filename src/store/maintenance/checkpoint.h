@@ -42,6 +42,7 @@ class Checkpointer {
   // written, pauses the log instead, which bounds memory use and replay time.
   void check_interval();
   void request_checkpoint() { task_.request_run(); }
+  bool is_running() const { return is_running_; }
   // Requests a checkpoint unless one is running, and completes once it has removed its unused
   // segments.
   Future<> wait_for_checkpoint();

@@ -81,9 +81,12 @@ uint64_t RecordRelocator::relocate_if_live(LocatedRecord& record, const Bytes& c
   }
   intact_bytes_ += record.location.get_size();
   if (mode_ == Mode::VerifyOnly) return record.location.get_size();
-  if (LogEntry* const entry = find_record_entry(record.record)) {
-    record.record =
-        log_record::InsertCopy{*find_record_pg(record.record), std::move(entry->object)};
+  // The replay of a copy with the id of a split pg would create that pg again.
+  const PgId pg = state_.rows.resolve_pg(record.record);
+  if (auto* const shard = std::get_if<log_record::InsertShard>(&record.record)) {
+    shard->pg = pg;
+  } else {
+    record.record = log_record::InsertCopy{pg, std::move(*find_record_object(record.record))};
   }
   StoredObject& object = *find_record_object(record.record);
   RecordLocation location;

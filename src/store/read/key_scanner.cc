@@ -12,9 +12,9 @@ constexpr std::string_view kEndKey = "\xff";
 constexpr Duration kMaxRunDuration = 4ms;
 constexpr int kPauseRatio = 3;
 
-bool is_selected(const KeyScanRequest& request, const ObjectRow& row) {
-  return (request.includes_tombstones || row.info.exists()) &&
-         (!request.pg_indexes || std::ranges::binary_search(*request.pg_indexes, row.pg_index));
+bool is_selected(const KeyScanRequest& request, PgId pg, const ObjectInfo& info) {
+  return (request.includes_tombstones || info.exists()) &&
+         (!request.pg_indexes || std::ranges::binary_search(*request.pg_indexes, pg.index));
 }
 
 }  // namespace
@@ -38,25 +38,20 @@ Task<KeyScan> KeyScanner::scan_keys(KeyScanRequest request) {
   co_return scan;
 }
 
-std::optional<ObjectRow> KeyScanner::decode_visible_row(PoolId pool, std::string_view value) const {
-  if (value.empty()) return std::nullopt;
-  ObjectRow row = decode_object_row(value);
-  if (!objects_.is_visible(pool, row)) return std::nullopt;
-  return row;
-}
-
 KeyScan KeyScanner::read_keys(const KeyScanRequest& request, ScanStep step, size_t key_offset) {
   const PoolId pool = request.pool;
   KeyScan scan;
   while (step.has_row() && scan.objects.size() < request.max_object_count) {
     const std::string_view key = step.get_key().substr(key_offset);
     if (request.end_key && key >= *request.end_key) return scan;
-    std::optional<ObjectRow> row = decode_visible_row(pool, step.get_value());
+    const bool is_erased = step.get_value().empty();
+    ObjectRow row = is_erased ? ObjectRow() : decode_object_row(step.get_value());
+    const std::optional<PgId> pg = is_erased ? std::nullopt : objects_.find_row_pg(pool, key, row);
     std::optional<std::string> next_key;
-    if (row && is_selected(request, *row)) {
-      scan.objects.push_back({{pool, row->pg_index}, std::string(key), std::move(row->info)});
+    if (pg && is_selected(request, *pg, row.info)) {
+      scan.objects.push_back({*pg, std::string(key), std::move(row.info)});
       if (request.range.find_common_prefix(key)) next_key = request.range.get_next_start_key(key);
-    } else if (!request.includes_tombstones && !(row && row->info.exists())) {
+    } else if (!request.includes_tombstones && !(pg && row.info.exists())) {
       next_key = empty_ranges_.find_range_end(pool, key);
       if (next_key) RECKON_COUNT_EVENT("store_empty_range_skipped");
     }

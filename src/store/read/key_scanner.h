@@ -19,8 +19,6 @@ class KeyScanner {
   }
 
  private:
-  // Returns nothing for an erased row or one of a dropped pg.
-  std::optional<ObjectRow> decode_visible_row(PoolId pool, std::string_view value) const;
   KeyScan read_keys(const KeyScanRequest& request, ScanStep step, size_t key_offset);
   Task<void> find_empty_ranges();
 

@@ -14,7 +14,7 @@ constexpr uint32_t kHeaderPrefetchSize = 1536;
 StoredObject* find_matching_object(std::optional<LocatedRecord>& located, PgId pg,
                                    std::string_view key) {
   StoredObject* const object = located ? find_record_object(located->record) : nullptr;
-  if (object != nullptr && object->key == key && find_record_pg(located->record) == pg) {
+  if (object != nullptr && object->key == key && find_record_pg(located->record)->overlaps(pg)) {
     return object;
   }
   RECKON_COUNT_EVENT("store_located_record_rejected");

@@ -48,8 +48,11 @@ void ReplicaTable::apply_record(LogRecord&& record, const RecordLocation& locati
         } else if constexpr (std::is_same_v<Change, log_record::DropPg>) {
           if (change.pg.is_shard_set()) return shards_.apply_record(record, location);
           apply_change(replicas_[change.pg], change);
+        } else if constexpr (std::is_same_v<Change, log_record::SplitPg>) {
+          if (change.pg.is_shard_set()) return shards_.apply_record(record, location);
+          apply_split(change);
         } else {
-          Replica& replica = replicas_[change.pg];
+          Replica& replica = get_or_create_replica(change.pg);
           if constexpr (requires { apply_change(replica, change, location); }) {
             apply_change(replica, change, location);
           } else {
@@ -59,6 +62,17 @@ void ReplicaTable::apply_record(LogRecord&& record, const RecordLocation& locati
         }
       },
       record);
+}
+
+ReplicaTable::Replica& ReplicaTable::get_or_create_replica(PgId pg) {
+  const auto [position, is_new] = replicas_.try_emplace(pg);
+  if (is_new) {
+    // The two would share the rows of their common keys.
+    RECKON_ASSERT(!find_ancestor(pg) && !has_descendant(pg),
+                  "the store has an ancestor or a descendant of pg {}", pg);
+    if (pg.get_split_depth() > 0) child_pgs_.insert(pg);
+  }
+  return position->second;
 }
 
 void ReplicaTable::apply_change(Replica& replica, log_record::AppendEntry& change,
@@ -112,6 +126,7 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::DiscardPendi
 
 void ReplicaTable::apply_change(Replica& replica, const log_record::AddStage& change) {
   RECKON_ASSERT(change.entry_count <= stage_entries_.size());
+  if (change.pool_pg_count > 0) objects_.record_pool_pg_count(change.pg.pool, change.pool_pg_count);
   Stage stage{change.activation,  change.committed,   {},
               change.predecessor, change.former_ends, change.max_missing_request_time};
   SavedStage saved_stage{change.committed,
@@ -183,8 +198,25 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::DropPg& chan
   replica.requests.erase_saved_rows(index_, change.pg);
   objects_.drop_pg(change.pg);
   uncommitted_pgs_.erase(change.pg);
+  child_pgs_.erase(change.pg);
   if (replica.queued_expiry_time) expiry_queue_.erase({*replica.queued_expiry_time, change.pg});
   replicas_.erase(change.pg);
+}
+
+void ReplicaTable::apply_split(const log_record::SplitPg& change) {
+  RECKON_COUNT_EVENT("store_pg_split");
+  objects_.split_pg(change.pg, change.pool_pg_count);
+  Replica& parent = replicas_.at(change.pg);
+  for (const PgId pg : {change.pg.get_lower_child(), change.pg.get_upper_child()}) {
+    Replica& child = replicas_[pg];
+    child.state = parent.state;
+    child.requests.copy_rows(parent.requests);
+    child.pending_locations = parent.pending_locations;
+    child.saved_stages = parent.saved_stages;
+    child_pgs_.insert(pg);
+    track_replica(pg, child);
+  }
+  apply_change(parent, log_record::DropPg{change.pg});
 }
 
 void ReplicaTable::track_replica(PgId pg, Replica& replica) {
@@ -278,7 +310,7 @@ ReplicaTable::State ReplicaTable::save_state() {
 
 void ReplicaTable::restore_state(const State& state) {
   for (const auto& [pg, saved] : state.replicas) {
-    Replica& replica = replicas_[pg];
+    Replica& replica = get_or_create_replica(pg);
     replica.state = {
         .activation = saved.activation,
         .committed = saved.committed,

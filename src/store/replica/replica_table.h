@@ -66,6 +66,8 @@ class ReplicaTable {
 
   std::vector<PgId> list_pgs() const;
   bool has_pg(PgId pg) const { return replicas_.contains(pg); }
+  std::optional<PgId> find_ancestor(PgId pg) const { return find_ancestor_in(replicas_, pg); }
+  bool has_descendant(PgId pg) const { return has_descendant_in(child_pgs_, pg); }
   // Returns an empty replica for an unknown pg.
   const Replica& get_replica(PgId pg) const;
   ClusterTime get_request_floor() const { return request_floor_; }
@@ -103,6 +105,8 @@ class ReplicaTable {
   void apply_change(Replica& replica, const log_record::RaisePurgeFloor& change);
   void apply_change(Replica& replica, const log_record::AddRequests& change);
   void apply_change(Replica& replica, const log_record::DropPg& change);
+  void apply_split(const log_record::SplitPg& change);
+  Replica& get_or_create_replica(PgId pg);
   // Updates `uncommitted_pgs_` and `expiry_queue_` after a change of `pg`.
   void track_replica(PgId pg, Replica& replica);
   void raise_request_floor(ClusterTime floor);
@@ -113,6 +117,8 @@ class ReplicaTable {
   ObjectIndex& objects_;
   ShardIndex& shards_;
   absl::node_hash_map<PgId, Replica> replicas_;
+  // Those with a split depth above 0.
+  absl::btree_set<PgId> child_pgs_;
   // These two keep periodic work independent of the number of idle pgs. The first has at least the
   // pgs with pending or staged entries, and the second each pg with request rows, by its lowest.
   absl::flat_hash_set<PgId> uncommitted_pgs_;

@@ -54,6 +54,11 @@ void RequestTable::merge_rows(const std::vector<RequestRow>& rows) {
   for (const RequestRow& row : merged_rows) add_row(row);
 }
 
+void RequestTable::copy_rows(const RequestTable& source) {
+  rows_ = source.rows_;
+  max_creation_time_ = source.max_creation_time_;
+}
+
 void RequestTable::remove_rows_after(Sequence sequence) {
   for (; !rows_.empty() && rows_.back().sequence > sequence; rows_.pop_back()) {
     if (hashed_count_ == rows_.size()) remove_from_hash_set(first_row_number_ + rows_.size() - 1);

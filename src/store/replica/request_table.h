@@ -30,6 +30,8 @@ class RequestTable {
   void add_row(const RequestRow& row);
   // Adds ascending `rows` at any position, in time linear in the number of rows from there on.
   void merge_rows(const std::vector<RequestRow>& rows);
+  // Requires that this table is empty.
+  void copy_rows(const RequestTable& source);
   void remove_rows_after(Sequence sequence);
   // Removes the lowest rows for as long as their creation time is below `floor`.
   void expire_rows(ClusterTime floor);

@@ -44,6 +44,10 @@ class FaultyIndexStore final : public Store {
   Duration get_write_delay() const override { return store_.get_write_delay(); }
   std::vector<PgId> list_pgs() const override { return store_.list_pgs(); }
   const ReplicaState& get_replica(PgId pg) const override { return store_.get_replica(pg); }
+  void split_pg(PgId pg, uint32_t pool_pg_count) override { store_.split_pg(pg, pool_pg_count); }
+  std::optional<PgId> find_ancestor(PgId pg) const override { return store_.find_ancestor(pg); }
+  bool has_descendant(PgId pg) const override { return store_.has_descendant(pg); }
+  bool is_migrating(PgId pg) const override { return store_.is_migrating(pg); }
   void append_entry(PgId pg, LogEntry entry) override { store_.append_entry(pg, std::move(entry)); }
   void commit_entries(PgId pg, Sequence through) override { store_.commit_entries(pg, through); }
   void discard_pending(PgId pg) override { store_.discard_pending(pg); }

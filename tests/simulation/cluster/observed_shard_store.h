@@ -35,6 +35,10 @@ class ObservedShardStore final : public ShardStore {
   Task<uint64_t> write_placeholder(PgId set, ShardId id, uint64_t key_hash) override {
     return shards_.write_placeholder(set, id, key_hash);
   }
+  void split_set(PgId set, uint32_t pool_pg_count) override {
+    shards_.split_set(set, pool_pg_count);
+  }
+  bool has_relative(PgId set) const override { return shards_.has_relative(set); }
   Task<Result<Shard>> read_shard(PgId set, ShardId id) override {
     return shards_.read_shard(set, id);
   }

@@ -10,13 +10,13 @@ constexpr uint64_t kSeedCount = 60;
 constexpr int kRoundCount = 25;
 
 // Random changes against the reference model on a simulated disk. Seeds from kSeedCount on have
-// feature level 2, at which compaction's copies are in the log. To run further seeds, add
-// --gtest_shuffle --gtest_repeat=N.
+// feature level 2, at which compaction's copies are in the log. From twice that on, pgs split, at
+// both levels. To run further seeds, add --gtest_shuffle --gtest_repeat=N.
 class StoreCrashTest : public testing::TestWithParam<uint64_t> {
  protected:
   static uint64_t get_seed() {
     const int repetition = testing::UnitTest::GetInstance()->random_seed();
-    return GetParam() + (GTEST_FLAG_GET(shuffle) ? repetition * 2 * kSeedCount : 0);
+    return GetParam() + (GTEST_FLAG_GET(shuffle) ? repetition * 3 * kSeedCount : 0);
   }
 
   void SetUp() override {
@@ -34,7 +34,13 @@ class StoreCrashTest : public testing::TestWithParam<uint64_t> {
       harness_.options.index_kind = IndexKind::RocksDb;
       harness_.options.directory = directory_.get_path();
     }
-    if (GetParam() >= kSeedCount) harness_.feature_level = 2;
+    const bool has_splits = GetParam() >= 2 * kSeedCount;
+    if (has_splits ? GetParam() % 4 == 1 : GetParam() >= kSeedCount) harness_.feature_level = 2;
+    if (has_splits) {
+      driver_.enable_splits();
+      harness_.options.max_scan_row_count = random_.draw_element({2, 1024});
+      harness_.options.min_migration_pause = random_.draw_element({1ms, 20ms, 200ms});
+    }
     ASSERT_TRUE(harness_.restart_store());
   }
 
@@ -116,7 +122,7 @@ TEST_P(StoreCrashTest, NeverGivesAWrongAnswerFromCorruptFiles) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StoreCrashTest, testing::Range<uint64_t>(0, 2 * kSeedCount));
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreCrashTest, testing::Range<uint64_t>(0, 3 * kSeedCount));
 
 }  // namespace
 }  // namespace reckon

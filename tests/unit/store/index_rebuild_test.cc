@@ -13,6 +13,7 @@
 #include "store/quarantine_files.h"
 #include "unit/store/disk_store_harness.h"
 #include "unit/store/faulty_rocksdb_files.h"
+#include "unit/store/split_fixture.h"
 
 namespace reckon {
 namespace {
@@ -51,13 +52,17 @@ class IndexRebuildTest : public testing::Test {
 
   void mark_index_damaged() { std::ofstream(get_directory() / "index-damaged").flush(); }
 
-  void erase_object_row(Sequence sequence) {
+  void erase_index_row(std::string_view row_key) {
     Simulation simulation;
     SimulatedProcess& process = simulation.add_machine("editor").start_process();
     const auto index = open_rocksdb_index(process, process.get_file_system(),
                                           get_directory() / kIndexDirectoryName, {});
-    index.value()->erase_value(make_object_row_key(kTestPg.pool, objects_[sequence - 1].key));
+    index.value()->erase_value(row_key);
     ASSERT_TRUE(index.value()->begin_checkpoint()());
+  }
+
+  void erase_object_row(Sequence sequence) {
+    erase_index_row(make_object_row_key(kTestPg.pool, objects_[sequence - 1].key));
     mark_index_damaged();
   }
 
@@ -178,6 +183,63 @@ TEST_F(LostVersionTest, DoesNotDropItsPgBelowThePurgeFloor) {
 TEST_F(LostVersionTest, DoesNotExcuseAMissedWrite) {
   apply_purge_floor(kObjectCount + 1);
   EXPECT_EQ(count_intact_objects(), 0);
+}
+
+// The checkpoint has a split whose migration has moved only the newest rows.
+class SplitRebuildTest : public IndexRebuildTest {
+ protected:
+  void SetUp() override {
+    IndexRebuildTest::SetUp();
+    put_objects();
+    harness_.options.min_migration_pause = 1h;
+    ASSERT_TRUE(harness_.restart_store());
+    get_store().split_pg(kTestPg, 1);
+    for (Sequence sequence = 1; get_store().get_statistics().checkpoint_count < 2; ++sequence) {
+      get_store().insert_copy({PoolId{2}, 0}, make_test_object("filler", sequence, 8000));
+      harness_.sync_changes();
+    }
+    ASSERT_TRUE(get_store().is_migrating(kLowerChild));
+    harness_.close_store();
+    harness_.options.min_migration_pause = 1ms;
+  }
+
+  size_t count_migrated_objects() {
+    EXPECT_TRUE(wait_for_migration(harness_));
+    const size_t count = std::ranges::count_if(objects_, [&](const StoredObject& object) {
+      return harness_.read_object(select_child(object.key), object.key) == object;
+    });
+    EXPECT_EQ(get_store().get_contents(kLowerChild).usage.object_count +
+                  get_store().get_contents(kUpperChild).usage.object_count,
+              count);
+    return count;
+  }
+};
+
+TEST_F(SplitRebuildTest, RestoresRowsOfParentAndChildrenFromTheParentsRecords) {
+  for (const Sequence sequence : {1, 999, 1000}) erase_object_row(sequence);
+  ASSERT_TRUE(harness_.restart_store());
+  EXPECT_EQ(count_migrated_objects(), kObjectCount);
+  EXPECT_FALSE(exists(get_directory() / kQuarantineDirectoryName));
+}
+
+TEST_F(SplitRebuildTest, OnlyTheChildWithTheKeyStopsClaimingALostVersion) {
+  erase_object_row(1);
+  corrupt_headers("name-1-");
+  ASSERT_TRUE(harness_.restart_store());
+  EXPECT_EQ(count_migrated_objects(), kObjectCount - 1);
+  for (const PgId child : {kLowerChild, kUpperChild}) {
+    EXPECT_EQ(get_store().get_replica(child).claims.contains(kAllObjects),
+              child != select_child(objects_[0].key));
+  }
+}
+
+TEST_F(SplitRebuildTest, TheMigrationDetectsAMissingSequenceRow) {
+  erase_index_row(IndexKey(IndexTable::Sequences, uint64_t{1}, ~Sequence{100}));
+  ASSERT_TRUE(harness_.restart_store());
+  EXPECT_FALSE(wait_for_migration(harness_));
+  ASSERT_TRUE(has_error_code(harness_.loop_status, ErrorCode::Corrupt));
+  ASSERT_TRUE(harness_.restart_store());
+  EXPECT_EQ(count_migrated_objects(), kObjectCount);
 }
 
 TEST_F(IndexRebuildTest, TruncationKeepsTheRecordsAfterTheDamage) {

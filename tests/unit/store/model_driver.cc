@@ -3,11 +3,28 @@
 #include <gtest/gtest.h>
 
 #include "common/codec.h"
+#include "map/placement.h"
 
 namespace reckon {
 namespace {
 
 constexpr size_t kUnlimited = std::numeric_limits<size_t>::max();
+constexpr uint32_t kSplitPoolPgCount = 2;
+constexpr uint32_t kMaxModelSplitDepth = 3;
+
+PoolInfo make_split_pool(uint32_t split_depth) {
+  PoolInfo pool;
+  pool.id = kTestPg.pool;
+  pool.pg_count = kSplitPoolPgCount;
+  pool.split_depth = split_depth;
+  return pool;
+}
+
+void remove_sibling_objects(PgId pg, ModelReplica& replica) {
+  const HashRange range = get_hash_range(make_split_pool(0), pg);
+  std::erase_if(replica.objects,
+                [&](const auto& object) { return !range.contains(get_key_hash(object.first)); });
+}
 
 // Returns `earlier` without the pending entries and stages that `actual` lacks.
 ModelReplica remove_lost_entries(ModelReplica earlier, const ReplicaState& actual) {
@@ -23,8 +40,36 @@ ModelReplica remove_lost_entries(ModelReplica earlier, const ReplicaState& actua
 
 }  // namespace
 
+PgId ModelDriver::draw_pg() {
+  if (!has_splits_) {
+    return random_.draw_element({kTestPg, PgId{{1}, 1}, PgId{{1}, 2}, PgId{{255}, 0}});
+  }
+  while (true) {
+    const uint32_t depth =
+        random_.draw_integer(0, random_.draw_bool(0.9) ? 0 : kMaxModelSplitDepth);
+    const PgId pg = get_pg(make_split_pool(depth), random_.draw_bits());
+    if (!harness_.get_store().has_relative(pg)) return pg;
+  }
+}
+
+std::string ModelDriver::draw_name(PgId pg) {
+  if (!has_splits_) return fmt::format("{}/{}", random_.draw_integer(0, 11), pg.index);
+  while (true) {
+    std::string name = std::to_string(random_.draw_integer(0, 99));
+    if (get_hash_range(make_split_pool(0), pg).contains(hash_object_name(name))) return name;
+  }
+}
+
+void ModelDriver::split_pg(PgId pg) {
+  harness_.get_store().split_pg(pg, kSplitPoolPgCount);
+  for (const PgId child : {pg.get_lower_child(), pg.get_upper_child()}) {
+    remove_sibling_objects(child, model_.replicas[child] = model_.replicas[pg]);
+  }
+  model_.replicas.erase(pg);
+}
+
 StoredObject ModelDriver::make_object(PgId pg, Sequence sequence) {
-  const std::string name = fmt::format("{}/{}", random_.draw_integer(0, 11), pg.index);
+  const std::string name = draw_name(pg);
   if (random_.draw_bool(0.2)) return {make_object_key(name), {.sequence = sequence}};
   const size_t max_size = random_.draw_bool(0.03) ? 50'000 : 1500;
   StoredObject object = make_test_object(name, ++last_id_, random_.draw_integer(0, max_size));
@@ -43,9 +88,16 @@ LogEntry ModelDriver::make_entry(PgId pg, Sequence sequence) {
 
 void ModelDriver::apply_random_change() {
   Store& store = harness_.get_store();
-  const PgId pg = random_.draw_element({kTestPg, PgId{{1}, 1}, PgId{{1}, 2}, PgId{{255}, 0}});
+  const PgId pg = draw_pg();
   const uint64_t choice = random_.draw_integer(0, 199);
-  if (choice < 120) {
+  if (has_splits_ && choice < 2 + 2 * pg.get_split_depth()) {
+    if (pg.get_split_depth() < kMaxModelSplitDepth && random_.draw_bool(0.7)) {
+      split_pg(pg);
+    } else {
+      store.drop_pg(pg);
+      model_.replicas.erase(pg);
+    }
+  } else if (choice < 120) {
     change_entries(pg, model_.replicas[pg]);
   } else if (choice < 145) {
     change_stages(pg, model_.replicas[pg]);
@@ -63,6 +115,7 @@ void ModelDriver::apply_random_change() {
       durable_index_ = index;
     });
   }
+  if (has_splits_ && model_.replicas.contains(pg)) remove_sibling_objects(pg, model_.replicas[pg]);
   history_.push_back(model_);
 }
 
@@ -109,10 +162,13 @@ void ModelDriver::add_stage(PgId pg, ModelReplica& replica) {
   Stage stage{{Epoch{1}, ++last_id_},
               random_.draw_integer(committed - std::min<Sequence>(committed, 1), committed + 6)};
   for (uint64_t count = random_.draw_integer(0, 4); count > 0; --count) {
-    stage.tail.push_back(make_entry(pg, stage.get_end() + 1));
+    // The tail of a child may have been logged by its parent.
+    const PgId writer = pg.get_split_depth() > 0 && random_.draw_bool() ? pg.get_parent() : pg;
+    stage.tail.push_back(make_entry(writer, stage.get_end() + 1));
   }
-  harness_.get_store().add_stage(pg, stage);
   replica.state.stages[stage.activation] = stage;
+  stage.pool_pg_count = kSplitPoolPgCount;
+  harness_.get_store().add_stage(pg, stage);
 }
 
 void ModelDriver::change_history(PgId pg, ModelReplica& replica) {
@@ -165,10 +221,31 @@ void ModelDriver::check_state() {
   ASSERT_TRUE(actual.encode_retained_state() == model_.encode_retained_state());
   uint64_t object_count = 0;
   for (const auto& [pg, replica] : actual.replicas) {
-    check_replica(pg, replica);
+    // A sequence scan completes the migration, which later changes and crashes should meet.
+    if (!has_splits_ || random_.draw_bool(0.2)) check_replica(pg, replica);
+    check_totals(pg, replica);
     for (const auto& [key, object] : replica.objects) object_count += object.info.exists() ? 1 : 0;
   }
-  EXPECT_EQ(harness_.get_store().get_usage().object_count, object_count);
+  // The rows of a dropped child count until the migration erases them.
+  EXPECT_GE(harness_.get_store().get_usage().object_count, object_count);
+  if (!has_splits_) {
+    EXPECT_EQ(harness_.get_store().get_usage().object_count, object_count);
+  }
+}
+
+void ModelDriver::check_totals(PgId pg, const ModelReplica& replica) {
+  Store& store = harness_.get_store();
+  VersionDigest digest;
+  ObjectUsage usage;
+  for (const auto& [key, object] : replica.objects) {
+    if (!object.info.exists()) continue;
+    EXPECT_TRUE(store.find_object(pg, key) == object.info) << key;
+    digest += VersionDigest::from_version(key, object.info.sequence);
+    usage += {1, object.info.size_bytes};
+  }
+  const PgContents contents = store.get_contents(pg);
+  EXPECT_EQ(contents.is_estimate, store.is_migrating(pg));
+  EXPECT_TRUE(contents.is_estimate || (contents.digest == digest && contents.usage == usage));
 }
 
 void ModelDriver::check_replica(PgId pg, const ModelReplica& replica) {

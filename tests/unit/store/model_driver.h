@@ -10,6 +10,8 @@ class ModelDriver {
  public:
   ModelDriver(StoreHarness& harness, uint64_t seed) : harness_(harness), random_(seed) {}
 
+  // Makes later changes use one pool whose pgs split.
+  void enable_splits() { has_splits_ = true; }
   void apply_random_change();
 
   // Checks the index, the replica states and the request tables against the model.
@@ -27,6 +29,10 @@ class ModelDriver {
 
  private:
   StoreModel read_model();
+  PgId draw_pg();
+  std::string draw_name(PgId pg);
+  void split_pg(PgId pg);
+  void check_totals(PgId pg, const ModelReplica& replica);
   StoredObject make_object(PgId pg, Sequence sequence);
   LogEntry make_entry(PgId pg, Sequence sequence);
   void change_entries(PgId pg, ModelReplica& replica);
@@ -43,6 +49,7 @@ class ModelDriver {
   // The index in `history_` of the last state that a completed sync followed.
   size_t durable_index_ = 0;
   uint64_t last_id_ = 0;
+  bool has_splits_ = false;
 };
 
 }  // namespace reckon

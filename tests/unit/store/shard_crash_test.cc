@@ -28,6 +28,7 @@ class ShardCrashTest : public testing::TestWithParam<uint64_t> {
     options.max_scan_row_count = random_.draw_element({3, 1024});
     options.locations.key_hash_mask = random_.draw_element<uint64_t>({0x100000f, UINT64_MAX});
     options.locations.min_saved_entry_count = random_.draw_element({0, 1000});
+    if (has_splits()) options.min_migration_pause = random_.draw_element({1ms, 20ms, 200ms});
     if (GetParam() % 10 == 0) {
       options.index_kind = IndexKind::RocksDb;
       options.directory = directory_.get_path();
@@ -37,10 +38,45 @@ class ShardCrashTest : public testing::TestWithParam<uint64_t> {
 
   ShardStore& get_shards() { return harness_.get_store().get_shards(); }
 
+  static bool has_splits() { return GetParam() >= 60; }
+
+  PgId draw_set() {
+    if (!has_splits()) {
+      return random_.draw_element(
+          {kTestSet, kTestPg.get_shard_set(3), PgId{PoolId{2}, 5}.get_shard_set(0)});
+    }
+    // A change that has started may still create its set.
+    const auto is_free = [&](PgId set) {
+      return !get_shards().has_relative(set) && std::ranges::none_of(busy_sets_, [&](PgId other) {
+        return other != set && other.overlaps(set);
+      });
+    };
+    if (pending_count_ == 0) busy_sets_.clear();
+    while (true) {
+      const uint32_t depth = random_.draw_integer(0, random_.draw_bool(0.9) ? 0 : 3);
+      const PgId set = kTestSet.get_relative(random_.draw_integer(0, (1 << depth) - 1), depth);
+      if (is_free(set)) return *busy_sets_.insert(set).first;
+    }
+  }
+
+  void split_random_set() {
+    harness_.run_until([&] { return pending_count_ == 0 || !harness_.machine.is_running(); }, 10s);
+    if (!harness_.machine.is_running()) return;
+    const PgId set = draw_set();
+    if (set.get_split_depth() == 3) return;
+    Model model = history_.back();
+    for (const auto& [version, shard] : model[set]) {
+      const bool is_upper = (shard.row.key_hash >> (63 - set.get_split_depth())) % 2 == 1;
+      model[is_upper ? set.get_upper_child() : set.get_lower_child()][version] = shard;
+    }
+    model.erase(set);
+    history_.push_back(std::move(model));
+    get_shards().split_set(set, 1);
+  }
+
   // Starts one change without waiting for it. Its completion makes the state after it durable.
   void start_random_change() {
-    const PgId set = random_.draw_element(
-        {kTestSet, kTestPg.get_shard_set(3), PgId{PoolId{2}, 5}.get_shard_set(0)});
+    const PgId set = draw_set();
     const ShardId id{random_.draw_integer(1, 15), random_.draw_element<uint64_t>({7, 7, 7, 8})};
     Model model = history_.back();
     const auto stored = model[set].find(id.version);
@@ -66,7 +102,7 @@ class ShardCrashTest : public testing::TestWithParam<uint64_t> {
     } else if (choice < 60) {
       if (is_absent) model[set][id.version] = {{id, 99, /*is_corrupt=*/true}};
       tasks_.spawn(forward_result(get_shards().write_placeholder(set, id, 99), check_hash));
-    } else if (choice < 98) {
+    } else if (choice < (has_splits() ? 92 : 98)) {
       if (stored_hash == id.content_hash) model[set].erase(id.version);
       tasks_.spawn(
           forward_result(report_completion(get_shards().erase_shard(set, id)), acknowledge));
@@ -121,6 +157,7 @@ class ShardCrashTest : public testing::TestWithParam<uint64_t> {
   std::vector<Model> history_{1};
   size_t durable_index_ = 0;
   size_t pending_count_ = 0;
+  std::set<PgId> busy_sets_;
   TaskScope tasks_;
 };
 
@@ -134,6 +171,7 @@ TEST_P(ShardCrashTest, RecoversAPrefixWithEveryAcknowledgedChange) {
          --count) {
       start_random_change();
       if (random_.draw_bool(0.2)) harness_.put_object(std::to_string(count % 5), 500);
+      if (has_splits() && random_.draw_bool(0.05)) split_random_set();
       if (random_.draw_bool(0.3)) harness_.run_for(random_.draw_log_uniform_duration(10us, 50ms));
     }
     if (random_.draw_bool(0.3)) harness_.run_until([&] { return pending_count_ == 0; }, 10s);
@@ -152,12 +190,12 @@ TEST_P(ShardCrashTest, RecoversAPrefixWithEveryAcknowledgedChange) {
     harness_.run_task(report_completion(get_shards().drop_set(set)));
   }
   harness_.get_store().drop_pg(kTestPg);
-  harness_.run_for(5s);
+  harness_.run_for(has_splits() ? 60s : 5s);
   EXPECT_EQ(harness_.get_store().get_usage().live_bytes, 0);
   EXPECT_EQ(harness_.get_store().get_statistics().location_entry_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ShardCrashTest, testing::Range<uint64_t>(0, 60));
+INSTANTIATE_TEST_SUITE_P(Seeds, ShardCrashTest, testing::Range<uint64_t>(0, 120));
 
 }  // namespace
 }  // namespace reckon

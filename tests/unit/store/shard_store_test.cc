@@ -7,6 +7,7 @@
 #include "unit/store/disk_store_harness.h"
 #include "unit/store/shard_fixture.h"
 #include "unit/store/simulated_store_test.h"
+#include "unit/store/split_fixture.h"
 
 namespace reckon {
 namespace {
@@ -168,7 +169,10 @@ TEST(ShardOrder, DigestCountsNoShardOfADropThatStartedEarlier) {
   EXPECT_EQ(harness.run_task(shards.fetch_contents(kTestSet)), ShardSetContents());
 }
 
-TEST(ShardIndexDamage, ScrubDetectsALostRowAndTheRebuildRestoresItFromTheLog) {
+// With a true parameter, the migration after a split takes the place of the scrub.
+class ShardIndexDamage : public testing::TestWithParam<bool> {};
+
+TEST_P(ShardIndexDamage, ScrubDetectsALostRowAndTheRebuildRestoresItFromTheLog) {
   DiskStoreHarness harness(DiskBackend::Threads);
   ASSERT_TRUE(harness.restart_store());
   std::vector<Shard> shards;
@@ -189,17 +193,31 @@ TEST(ShardIndexDamage, ScrubDetectsALostRowAndTheRebuildRestoresItFromTheLog) {
     ASSERT_TRUE(index.value()->begin_checkpoint()());
   }
   ASSERT_TRUE(harness.restart_store());
-  harness.get_store().start_scrub();
+  const bool is_split = GetParam();
+  if (is_split) {
+    harness.get_store().get_shards().split_set(kTestSet, 1);
+  } else {
+    harness.get_store().start_scrub();
+  }
   harness.run_for(1min);
   ASSERT_TRUE(has_error_code(harness.loop_status, ErrorCode::Corrupt));
 
   ASSERT_TRUE(harness.restart_store());
-  EXPECT_EQ(list_shards(harness, kTestSet).size(), shards.size());
+  // The split may not have been durable.
+  if (is_split) harness.get_store().get_shards().split_set(kTestSet, 1);
+  size_t listed_count = 0;
+  for (const PgId set : harness.get_store().get_shards().list_sets()) {
+    listed_count += list_shards(harness, set).size();
+  }
+  EXPECT_EQ(listed_count, shards.size());
   for (const Shard& shard : shards) {
+    const PgId set = is_split ? select_child(shard.header.key).get_shard_set(1) : kTestSet;
     EXPECT_TRUE(harness.run_task(harness.get_store().get_shards().read_shard(
-                    kTestSet, shard.header.get_id())) == shard);
+                    set, shard.header.get_id())) == shard);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(WithSplit, ShardIndexDamage, testing::Bool());
 
 }  // namespace
 }  // namespace reckon
