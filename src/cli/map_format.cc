@@ -8,6 +8,14 @@
 namespace reckon {
 namespace {
 
+std::string format_pool_pg_count(const PoolInfo& pool) {
+  std::string text = fmt::to_string(get_pg_count(pool));
+  if (get_target_pg_count(pool) > get_pg_count(pool)) {
+    text += fmt::format(" of {}", get_target_pg_count(pool));
+  }
+  return pool.is_autoscaled ? text + " (auto)" : text;
+}
+
 const char* get_pool_state_name(const PoolInfo& pool) {
   if (pool.phase != PoolPhase::Active) return "deleting";
   if (pool.has_reached_quota) return "full";
@@ -63,7 +71,9 @@ Json make_pool_json(const PoolInfo& pool) {
   const std::optional<PoolCoding>& coding = pool.coding;
   return {{"id", pool.id.value},
           {"name", pool.name},
-          {"pg_count", pool.pg_count},
+          {"pg_count", get_completed_pg_count(pool)},
+          {"target_pg_count", get_target_pg_count(pool)},
+          {"autoscale", pool.is_autoscaled},
           {"replica_count", pool.replica_count},
           {"target_replica_count", get_target_replica_count(pool)},
           {"failure_domain", format_failure_domain(pool.failure_domain)},
@@ -88,7 +98,7 @@ std::vector<TableRow> make_pool_table(std::span<const PoolInfo> pools) {
       std::ranges::any_of(pools, [](const PoolInfo& pool) { return pool.coding.has_value(); });
   if (has_coded_pool) rows[0].emplace_back("ERASURE CODE");
   for (const PoolInfo& pool : pools) {
-    rows.push_back({pool.name, fmt::to_string(pool.id.value), fmt::to_string(pool.pg_count),
+    rows.push_back({pool.name, fmt::to_string(pool.id.value), format_pool_pg_count(pool),
                     format_replica_count(pool),
                     std::string(format_failure_domain(pool.failure_domain)),
                     pool.is_protected ? "on" : "off",

@@ -11,6 +11,7 @@
 #include "monitor/pg_records/pg_record_service.h"
 #include "monitor/pools/pool_admin_service.h"
 #include "monitor/pools/pool_converter.h"
+#include "monitor/pools/pool_splitter.h"
 #include "monitor/slots/slot_service.h"
 
 namespace reckon {
@@ -32,8 +33,10 @@ struct Leadership {
         pool_admin(context, changes),
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
         pool_converter(context, edits, confirmer, liveness),
+        splitter(context, edits, confirmer, returns, liveness),
         pg_resets(context, changes),
-        status(context, liveness, returns, commits, pool_deleter, pool_admin.get_quotas()),
+        status(context, liveness, returns, commits, pool_deleter, pool_admin.get_quotas(),
+               splitter),
         node_admin(context, changes, liveness),
         cluster_admin(context, changes),
         feature_levels(context, changes),
@@ -54,6 +57,7 @@ struct Leadership {
   PoolAdminService pool_admin;
   PoolDeleter pool_deleter;
   PoolConverter pool_converter;
+  PoolSplitter splitter;
   PgResetService pg_resets;
   StatusService status;
   NodeAdminService node_admin;

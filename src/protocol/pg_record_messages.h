@@ -1,7 +1,7 @@
 #pragma once
 
 // Requests from storage nodes to the monitor leader about pg records. Each fails with PoolNotFound
-// if the pg is not in the map.
+// if the pool is not in the map, and with NotFound if only the pg is not, as after its split.
 
 #include "protocol/pg_record.h"
 #include "runtime/transport.h"

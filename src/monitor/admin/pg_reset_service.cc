@@ -17,7 +17,8 @@ Task<Result<Epoch>> PgResetService::handle_request(ResetPgsRequest request) {
     }
     for (const PgId pg : request.pgs) {
       const PgRecord* const record = context_.state.get_pg_records().find_record(pg);
-      if (record == nullptr || map->find_pool(pg.pool) == nullptr) {
+      const PoolInfo* const pool = map->find_pool(pg.pool);
+      if (record == nullptr || pool == nullptr || !has_pg(*pool, pg)) {
         return make_error(ErrorCode::NotFound, "pg {} does not exist", pg);
       }
       RECKON_RETURN_IF_ERROR(check_can_reset_pg(*map, pg, *record));
@@ -35,8 +36,10 @@ Task<Result<Epoch>> PgResetService::handle_request(ResetPgsRequest request) {
       add_resets);
   RECKON_CO_RETURN_IF_ERROR(epoch);
   for (const auto& [pg, floor] : former_floors) {
-    const PgRecord* const record = context_.state.get_pg_records().find_record(pg);
-    if (record == nullptr || record->reset_floor > floor) continue;
+    const auto is_reset = [&](PgId current_pg) {
+      return context_.state.get_pg_records().find_record(current_pg)->reset_floor > floor;
+    };
+    if (std::ranges::all_of(list_current_pgs(*context_.state.get_map(), pg), is_reset)) continue;
     co_return make_error(ErrorCode::Unsafe, "pg {} was not reset, because a holder has returned",
                          pg);
   }

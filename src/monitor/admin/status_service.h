@@ -4,6 +4,7 @@
 #include "monitor/liveness/liveness_service.h"
 #include "monitor/pg_records/pg_health.h"
 #include "monitor/pools/pool_deleter.h"
+#include "monitor/pools/pool_splitter.h"
 #include "monitor/pools/quota_enforcer.h"
 #include "monitor/state/commit_checker.h"
 #include "monitor/state/return_confirmer.h"
@@ -17,7 +18,8 @@ class StatusService {
  public:
   StatusService(const MonitorContext& context, const LivenessService& liveness,
                 const ReturnConfirmer& returns, const CommitChecker& commits,
-                const PoolDeleter& pool_deleter, const QuotaEnforcer& quotas);
+                const PoolDeleter& pool_deleter, const QuotaEnforcer& quotas,
+                const PoolSplitter& splitter);
 
   Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
   Task<Result<MapUpdate>> handle_request(ReadMapRequest request);
@@ -55,6 +57,7 @@ class StatusService {
   const CommitChecker& commits_;
   const PoolDeleter& pool_deleter_;
   const QuotaEnforcer& quotas_;
+  const PoolSplitter& splitter_;
   std::optional<ClusterStatus> recent_status_;
   ScanQueue<GetStatusRequest> status_scans_;
   ScanQueue<ListNodesRequest> node_list_scans_;

@@ -52,8 +52,7 @@ Task<Result<PgRecord>> PgRecordService::handle_request(UpdateHolderRequest reque
 
 Result<PgRecord> PgRecordService::read_record(PgId pg) const {
   if (const PgRecord* record = context_.state.get_pg_records().find_record(pg)) return *record;
-  return make_error(ErrorCode::PoolNotFound, "pg {} is not in the map of epoch {}", pg,
-                    context_.state.get_map()->get_epoch());
+  return context_.state.get_pg_records().make_unknown_pg_error(pg);
 }
 
 MonotonicTime PgRecordService::get_fence_time(const ActivatePgRequest& request) const {
