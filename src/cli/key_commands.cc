@@ -4,7 +4,9 @@
 #include "cli/access_propagation.h"
 #include "cli/command_groups.h"
 #include "cli/key_format.h"
+#include "cli/object_argument.h"
 #include "config/secret.h"
+#include "map/feature_level.h"
 #include "protocol/gateway_messages.h"
 
 namespace reckon {
@@ -12,8 +14,9 @@ namespace {
 
 struct RightsArguments : AdminArguments {
   std::string name;
-  std::vector<std::string> readable_pools;
-  std::vector<std::string> writable_pools;
+  std::vector<std::string> readable_scopes;
+  std::vector<std::string> writable_scopes;
+  bool forbids_deletion = false;
 };
 
 struct KeyCreateArguments : RightsArguments {
@@ -25,25 +28,60 @@ struct RevokeArguments : AdminArguments {
   std::string name;
 };
 
-std::vector<PoolRights> make_pool_rights(const RightsArguments& arguments) {
-  std::vector<PoolRights> pool_rights;
-  std::map<std::string, PoolRights> rights_by_pool;
-  for (const std::string& pool : arguments.readable_pools) rights_by_pool[pool].can_read = true;
-  for (const std::string& pool : arguments.writable_pools) rights_by_pool[pool].can_write = true;
-  pool_rights.reserve(rights_by_pool.size());
-  for (const auto& [pool, rights] : rights_by_pool) {
-    pool_rights.push_back({pool, rights.can_read, rights.can_write});
+// Returns a key that has only its name and its rights.
+Result<AccessKey> parse_rights(const RightsArguments& arguments) {
+  if (arguments.forbids_deletion && arguments.writable_scopes.empty()) {
+    return make_error(ErrorCode::InvalidArgument, "--no-delete needs --write");
   }
-  return pool_rights;
+  std::map<std::string, PoolRights> pool_rights;
+  std::map<std::pair<std::string, std::string>, NarrowRights> narrow_rights;
+  for (const bool is_write : {false, true}) {
+    for (const std::string& scope :
+         is_write ? arguments.writable_scopes : arguments.readable_scopes) {
+      const auto [pool, prefix] = parse_prefix_argument(scope);
+      // An unset shell variable must not grant the whole pool.
+      if (prefix.empty() && scope != pool) {
+        return make_error(ErrorCode::InvalidArgument,
+                          "{:?} has an empty prefix; write {:?} for the whole pool", scope, pool);
+      }
+      if (prefix.ends_with('*')) {
+        return make_error(ErrorCode::InvalidArgument,
+                          "{:?} ends with '*', but a prefix has no wildcards; omit it", scope);
+      }
+      if (prefix.empty() && !(is_write && arguments.forbids_deletion)) {
+        PoolRights& rights = pool_rights.try_emplace(pool, PoolRights{pool}).first->second;
+        (is_write ? rights.can_write : rights.can_read) = true;
+        continue;
+      }
+      NarrowRights& rights =
+          narrow_rights.try_emplace({pool, prefix}, NarrowRights{pool, prefix}).first->second;
+      (is_write ? rights.can_write : rights.can_read) = true;
+      rights.can_delete = is_write && !arguments.forbids_deletion;
+    }
+  }
+  AccessKey key{.name = arguments.name};
+  for (const auto& [pool, rights] : pool_rights) key.pool_rights.push_back(rights);
+  for (const auto& [scope, rights] : narrow_rights) key.narrow_rights.push_back(rights);
+  return key;
+}
+
+// A leader of an earlier release would accept the request, and ignore those rights.
+Result<void> check_narrow_rights_support(AdminConnection& admin, const AccessKey& key) {
+  if (key.narrow_rights.empty()) return {};
+  const Result<MapPointer> map = admin.read_map();
+  RECKON_RETURN_IF_ERROR(map);
+  if ((*map)->get_feature_level() >= kRelease05FeatureLevel) return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "a prefix or --no-delete needs `reckon cluster finalize`");
 }
 
 Result<AccessKey> generate_key(const KeyCreateArguments& arguments) {
-  AccessKey key{.name = arguments.name,
-                .secret = generate_secret(),
-                .role = static_cast<Role>(std::ranges::find(get_role_names(), arguments.role) -
-                                          get_role_names().begin())};
-  key.pool_rights = make_pool_rights(arguments);
-  if ((key.role == Role::Client) == key.pool_rights.empty()) {
+  Result<AccessKey> key = parse_rights(arguments);
+  RECKON_RETURN_IF_ERROR(key);
+  key->secret = generate_secret();
+  key->role = static_cast<Role>(std::ranges::find(get_role_names(), arguments.role) -
+                                get_role_names().begin());
+  if ((key->role == Role::Client) == key->list_rights().empty()) {
     return make_error(ErrorCode::InvalidArgument,
                       "a client key needs --read or --write, and other roles take neither");
   }
@@ -72,6 +110,7 @@ Result<void> create_key_with_config(AdminConnection& admin, const AccessKey& key
 Result<void> run_key_create(AdminConnection& admin, const KeyCreateArguments& arguments) {
   const Result<AccessKey> key = generate_key(arguments);
   RECKON_RETURN_IF_ERROR(key);
+  RECKON_RETURN_IF_ERROR(check_narrow_rights_support(admin, *key));
   std::vector<TableRow> rows{{"name", key->name}, {"role", arguments.role}};
   if (arguments.output_path) {
     RECKON_RETURN_IF_ERROR(create_key_with_config(admin, *key, *arguments.output_path));
@@ -128,21 +167,31 @@ Result<void> run_key_revoke(AdminConnection& admin, const RevokeArguments& argum
 }
 
 Result<void> run_key_update(AdminConnection& admin, const RightsArguments& arguments) {
-  const UpdateKeyRequest request{arguments.name, make_pool_rights(arguments)};
-  if (request.pool_rights.empty()) {
+  const Result<AccessKey> key = parse_rights(arguments);
+  RECKON_RETURN_IF_ERROR(key);
+  if (key->list_rights().empty()) {
     return make_error(
         ErrorCode::InvalidArgument,
         "a client key needs --read or --write; `reckon key revoke` removes all rights");
   }
+  RECKON_RETURN_IF_ERROR(check_narrow_rights_support(admin, *key));
+  const UpdateKeyRequest request{
+      .name = key->name, .pool_rights = key->pool_rights, .narrow_rights = key->narrow_rights};
   return print_access_change(admin, arguments, admin.call_leader(request),
                              fmt::format("updated key \"{}\"", arguments.name));
 }
 
 void add_rights_options(Command command, RightsArguments& arguments) {
-  command.add_option("--read", arguments.readable_pools, "Pools that a client may read; * is all")
-      .set_value_name("POOL");
-  command.add_option("--write", arguments.writable_pools, "Pools that a client may write; * is all")
-      .set_value_name("POOL");
+  command
+      .add_option("--read", arguments.readable_scopes,
+                  "Objects that a client may read and list; * is every pool")
+      .set_value_name("POOL[/PREFIX]");
+  command
+      .add_option("--write", arguments.writable_scopes,
+                  "Objects that a client may write and delete; * is every pool")
+      .set_value_name("POOL[/PREFIX]");
+  command.add_flag("--no-delete", arguments.forbids_deletion,
+                   "Let --write only create objects, and not delete, overwrite or expire them");
 }
 
 void add_update_command(Command key) {
@@ -158,6 +207,7 @@ void add_key_create_command(Command key) {
   const Command create = key.add_subcommand(
       "create", "Create a key, and print its secret and its S3 credentials once",
       "reckon key create transcoder --read '*' --write videos --output transcoder.toml\n"
+      "reckon key create ingest --write videos/incoming/ --no-delete\n"
       "reckon key create admin-2 --role admin --output admin-2.toml");
   KeyCreateArguments& arguments = set_admin_action(create, run_key_create);
   create.add_option("NAME", arguments.name, "Letters, digits, '-', '_' and '.'").set_required();

@@ -7,13 +7,19 @@
 namespace reckon {
 namespace {
 
-std::vector<std::string> list_pools_with_right(const AccessKey& key, bool PoolRights::* right) {
-  std::vector<std::string> pool_names;
-  if (key.role == Role::Admin || key.role == Role::Gateway) pool_names.emplace_back("*");
-  for (const PoolRights& rights : key.pool_rights) {
-    if (rights.*right) pool_names.push_back(rights.pool_name);
+std::vector<std::string> list_scopes(const AccessKey& key, bool NarrowRights::* right) {
+  std::vector<std::string> scopes;
+  if (key.role == Role::Admin || key.role == Role::Gateway) scopes.emplace_back("*");
+  for (const NarrowRights& rights : key.list_rights()) {
+    // Before release 0.4, a right could have a prefix in its pool name, where it grants nothing.
+    const bool names_pool = rights.pool_name.find('/') == std::string::npos;
+    if (rights.*right && names_pool) scopes.push_back(rights.format_scope());
   }
-  return pool_names;
+  return scopes;
+}
+
+bool is_no_delete_key(const AccessKey& key) {
+  return list_scopes(key, &NarrowRights::can_write) != list_scopes(key, &NarrowRights::can_delete);
 }
 
 }  // namespace
@@ -21,8 +27,9 @@ std::vector<std::string> list_pools_with_right(const AccessKey& key, bool PoolRi
 Json make_key_json(const AccessKey& key) {
   return {{"name", key.name},
           {"role", get_role_name(key.role)},
-          {"read", list_pools_with_right(key, &PoolRights::can_read)},
-          {"write", list_pools_with_right(key, &PoolRights::can_write)}};
+          {"read", list_scopes(key, &NarrowRights::can_read)},
+          {"write", list_scopes(key, &NarrowRights::can_write)},
+          {"no_delete", is_no_delete_key(key)}};
 }
 
 Json make_key_array(const std::vector<AccessKey>& keys) {
@@ -34,12 +41,14 @@ Json make_key_array(const std::vector<AccessKey>& keys) {
 void print_key_table(const std::vector<AccessKey>& keys) {
   std::vector<TableRow> rows{{"KEY", "ROLE", "READ", "WRITE"}};
   for (const AccessKey& key : keys) {
-    const auto format_pools = [&](bool PoolRights::* right) {
-      const std::vector<std::string> pool_names = list_pools_with_right(key, right);
-      return pool_names.empty() ? "-" : fmt::format("{}", fmt::join(pool_names, ","));
+    const auto format_scopes = [&](bool NarrowRights::* right) {
+      const std::vector<std::string> scopes = list_scopes(key, right);
+      return scopes.empty() ? "-"
+                            : escape_control_characters(fmt::format("{}", fmt::join(scopes, ",")));
     };
-    rows.push_back({key.name, get_role_name(key.role), format_pools(&PoolRights::can_read),
-                    format_pools(&PoolRights::can_write)});
+    rows.push_back(
+        {key.name, get_role_name(key.role), format_scopes(&NarrowRights::can_read),
+         format_scopes(&NarrowRights::can_write) + (is_no_delete_key(key) ? " (no delete)" : "")});
   }
   print_table(rows);
 }

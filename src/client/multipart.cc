@@ -83,16 +83,17 @@ Task<Result<Version>> attempt_completion(RequestRouter& router, const MultipartU
 
 Task<Result<MultipartUpload>> create_upload(RequestRouter& router, ObjectPath path,
                                             CreateUploadOptions options) {
-  return create_upload_with_acl(router, std::move(path), std::move(options), /*is_public=*/false);
+  return create_upload_with_acl(router, std::move(path), std::move(options), {});
 }
 
 Task<Result<MultipartUpload>> create_upload_with_acl(RequestRouter& router, ObjectPath path,
-                                                     CreateUploadOptions options, bool is_public) {
+                                                     CreateUploadOptions options,
+                                                     UploadAccess access) {
   RECKON_CO_RETURN_IF_ERROR(validate_key(path.key));
   const Result<Bytes> metadata = encode_metadata(options.metadata);
   RECKON_CO_RETURN_IF_ERROR(metadata);
   const Result<Upload> upload = co_await Upload::create(router, path, Upload::Kind::Multipart,
-                                                        *metadata, options.timeout, is_public);
+                                                        *metadata, options.timeout, access);
   RECKON_CO_RETURN_IF_ERROR(upload);
   co_return MultipartUpload{path.pool, path.key, format_upload_id(upload->get_keys().upload_id)};
 }

@@ -23,9 +23,9 @@ struct UploadState {
   std::vector<ListedPart> parts;
 };
 
-// See UploadMarker::is_public.
 Task<Result<MultipartUpload>> create_upload_with_acl(RequestRouter& router, ObjectPath path,
-                                                     CreateUploadOptions options, bool is_public);
+                                                     CreateUploadOptions options,
+                                                     UploadAccess access);
 Task<Result<void>> commit_upload_abort(RequestRouter& router, MultipartUpload upload,
                                        Duration timeout, CommitFunction commit);
 Task<Result<UploadState>> read_upload_state(RequestRouter& router, MultipartUpload upload,

@@ -60,11 +60,11 @@ class RequestRouter {
   ClientSession& get_session() { return *root_.session_; }
   const ClientSession& get_session() const { return *root_.session_; }
   ClientContext& get_context() const { return root_.session_->context; }
+  RequestRouter& get_root() const { return root_; }
 
  protected:
   // For a router that passes its requests to `root`, and uses the session of that.
   explicit RequestRouter(RequestRouter* root) : root_(*root) {}
-  RequestRouter& get_root() const { return root_; }
 
  private:
   template <typename T>

@@ -67,7 +67,7 @@ class PieceAssembler {
   std::deque<Future<>> copies_;
 };
 
-Task<Result<void>> renew_reader_lease(RequestRouter& router, std::string pool, UploadKeys keys,
+Task<Result<void>> renew_reader_lease(RequestRouter& router, ObjectPath path, UploadKeys keys,
                                       std::weak_ptr<const MonotonicTime> progress_time) {
   Scheduler& scheduler = router.get_context().scheduler;
   while (true) {
@@ -76,8 +76,9 @@ Task<Result<void>> renew_reader_lease(RequestRouter& router, std::string pool, U
     if (!time) co_return {};
     if (scheduler.get_time() - *time > kMaxReaderIdleTime) continue;
     // A read for a fence prefers the primary.
-    router.read_key(pool,
-                    {.key = keys.make_marker_key(),
+    router.read_key(path.pool,
+                    {.header = {.object_name = path.key},
+                     .key = keys.make_marker_key(),
                      .range = {.length = 0},
                      .is_for_fence = true,
                      .renews_reader_lease = true},
@@ -147,7 +148,7 @@ Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path
   reader.record_progress();
   const UploadKeys keys{hash_object_name(reader.path_.key), reader.manifest_.upload_id};
   reader.cursor_ = {keys.key_hash, offset, reader.range_size_};
-  router.run_task(renew_reader_lease(router, reader.path_.pool, keys, reader.progress_time_),
+  router.run_task(renew_reader_lease(router, reader.path_, keys, reader.progress_time_),
                   [](const Result<void>&) {});
   return reader;
 }
@@ -169,7 +170,9 @@ void StreamReader::request_chunks(uint64_t held_size) {
     const uint64_t length = std::min(chunk.range.length, max_piece_size_);
     const uint64_t buffered_size = held_size + get_read_ahead_size();
     if (buffered_size > 0 && buffered_size + length > max_buffered_size_) return;
-    ReadRequest request{.key = std::move(chunk.key), .range = {chunk.range.offset, length}};
+    ReadRequest request{.header = {.object_name = path_.key},
+                        .key = std::move(chunk.key),
+                        .range = {chunk.range.offset, length}};
     chunks_in_flight_.push_back({request});
     router_->read_key(path_.pool, std::move(request), {timeout_, choose_channel(length)},
                       window_.measure_chunk(chunks_in_flight_.size(), length,

@@ -56,10 +56,11 @@ Task<Result<Upload>> Upload::prepare(RequestRouter& router, ObjectPath path, Kin
 }
 
 Task<Result<Upload>> Upload::create(RequestRouter& router, ObjectPath path, Kind kind,
-                                    Bytes metadata, Duration timeout, bool is_public) {
+                                    Bytes metadata, Duration timeout, UploadAccess access) {
   Result<Upload> upload = co_await prepare(router, std::move(path), kind, timeout);
   RECKON_CO_RETURN_IF_ERROR(upload);
-  upload->marker_.is_public = is_public;
+  upload->marker_.is_public = access.is_public;
+  upload->marker_.creator_name = std::move(access.creator_name);
   upload->metadata_ = std::move(metadata);
   const Result<MutationResult> result = co_await upload->start_marker_creation();
   // Listings show the marker of a multipart upload, so the outcome of its creation matters.

@@ -33,6 +33,12 @@ struct UploadReceipt {
   Version version = 0;
 };
 
+// These are as in UploadMarker.
+struct UploadAccess {
+  bool is_public = false;
+  std::string creator_name;
+};
+
 // A handle to an open upload; protocol/large_object.h describes its keys. Every write through it is
 // conditional on the marker, and each request may take `timeout`.
 class Upload {
@@ -41,9 +47,9 @@ class Upload {
   // has_writer_marker().
   enum class Kind : uint8_t { Stream, Multipart, PartWriter };
 
-  // Writes a new marker, which holds the encoded `metadata` and UploadMarker::is_public.
+  // Writes a new marker, which holds the encoded `metadata` and `access`.
   static Task<Result<Upload>> create(RequestRouter& router, ObjectPath path, Kind kind,
-                                     Bytes metadata, Duration timeout, bool is_public = false);
+                                     Bytes metadata, Duration timeout, UploadAccess access = {});
   // Writes nothing, so start_marker_creation() must follow.
   static Task<Result<Upload>> prepare(RequestRouter& router, ObjectPath path, Kind kind,
                                       Duration timeout);
@@ -59,6 +65,7 @@ class Upload {
   const UploadKeys& get_keys() const { return keys_; }
   const Bytes& get_metadata() const { return metadata_; }
   bool is_public() const { return marker_.is_public; }
+  const std::string& get_creator_name() const { return marker_.creator_name; }
   // As open() read it. It changes with every part.
   ObjectVersion get_marker_version() const { return marker_version_; }
 

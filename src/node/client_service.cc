@@ -1,6 +1,7 @@
 #include "node/client_service.h"
 
 #include "common/event_counter.h"
+#include "node/narrow_access.h"
 #include "pg/context/version_age.h"
 
 namespace reckon {
@@ -31,10 +32,29 @@ const std::string& select_charged_key(const AccessKey& key, const RequestHeader&
   return key.role == Role::Client || header.user_name.empty() ? key.name : header.user_name;
 }
 
+// Returns what a gateway's user needs for the fenced `mutation`.
+PoolAccess get_required_access(const Mutation& mutation) {
+  if (get_key_space(mutation.object.key) != KeySpace::Object) return PoolAccess::Write;
+  const auto spares_object = [&](const Condition& condition) {
+    const bool is_probe =
+        condition.kind == ConditionKind::HasVersion && condition.version == ObjectVersion{};
+    return condition.key.empty() && (is_probe || condition.kind == ConditionKind::Absent);
+  };
+  return !mutation.fence->is_overwrite() && std::ranges::any_of(mutation.conditions, spares_object)
+             ? PoolAccess::Write
+             : PoolAccess::Delete;
+}
+
 tl::unexpected<Error> make_dispute_error() {
   return make_error(ErrorCode::Corrupt,
                     "the replicas disagreed on whether the object had been deleted; delete it, "
                     "overwrite it, or run `reckon scrub restore`");
+}
+
+tl::unexpected<Error> make_unconfirmed_denial(NodeId node_id, const Error& denial) {
+  return make_error(ErrorCode::Unavailable,
+                    "storage node {} cannot confirm its keys with the monitors; by them, {}",
+                    node_id, denial.message);
 }
 
 // Returns ReplyHeader::peering_delay for a read that ends now.
@@ -108,18 +128,33 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
       (fence->read_stamp->boot_id != clock_id_ || fence->read_stamp->time > stamp_time_)) {
     fence->read_stamp.reset();
   }
+  const Mutation& mutation = request.mutation;
+  const bool changes_object = get_key_space(mutation.object.key) == KeySpace::Object;
+  const std::string_view object_name =
+      changes_object ? std::string_view(mutation.object.key).substr(1) : request.header.object_name;
   // The responder in `on_done` owns `key`. Only a fenced mutation makes an S3 write visible.
-  auto check_access = [this, &key, pool_name = pool.name,
-                       user_name = request.mutation.fence ? request.header.user_name
-                                                          : ""]() -> Result<void> {
+  auto check_access = [this, &key, rights = keys_.find_key(key.name), pool_name = pool.name,
+                       user_name = mutation.fence ? request.header.user_name : "",
+                       object_name = std::string(mutation.fence ? object_name : ""),
+                       access = mutation.fence ? get_required_access(mutation)
+                                               : PoolAccess::Write]() -> Result<void> {
     RECKON_RETURN_IF_ERROR(
         check_key_rights(key, pool_name, PoolAccess::Write, scheduler_.get_time()));
-    return check_gateway_user(user_name, pool_name);
+    if (key.role == Role::Client) RECKON_RETURN_IF_ERROR(check_rights_unchanged(*rights));
+    return check_gateway_user(user_name, pool_name, object_name, access);
   };
+  Callback<> log_deletion;
+  if (changes_object && !mutation.object.info.exists()) {
+    log_deletion = [this, key_name = select_charged_key(key, request.header), pool_name = pool.name,
+                    object_name = std::string(object_name)] {
+      deletion_log_.record_deletion(key_name, pool_name, object_name, scheduler_.get_time());
+    };
+  }
   pg_host_->mutate_object(
       pg, std::move(request.mutation),
-      [this, pg, start_time = scheduler_.get_time(),
+      [this, pg, start_time = scheduler_.get_time(), log_deletion = std::move(log_deletion),
        on_done = std::move(on_done)](Result<MutationResult> result) mutable {
+        if (log_deletion && result && result->outcome == MutationOutcome::Applied) log_deletion();
         const Duration peering_delay =
             result ? pg_host_->get_peering_delay(pg, start_time) + result->reservation_delay : 0s;
         on_done(std::move(result), peering_delay);
@@ -130,6 +165,56 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
 void ClientService::execute_request(const PoolInfo& /*pool*/, const AccessKey& /*key*/,
                                     ListRequest& request, auto on_done) {
   pg_host_->list_keys(std::move(request), std::move(on_done));
+}
+
+template <typename Request, typename Body>
+Task<void> ClientService::execute_narrow_request(
+    std::shared_ptr<const AccessKey> key, Request request,
+    std::type_identity_t<Callback<Result<Body>, Duration>> on_done) {
+  const MonotonicTime start_time = scheduler_.get_time();
+  const PoolAccess access = classify_request(request).access;
+  Duration peering_delay{};
+  const auto execute = [&](Request permitted) {
+    const Future<Result<Body>> result;
+    // The map and the keys may have changed since the request arrived.
+    const Result<const PoolInfo*> pool = authorize_request(
+        permitted.header.map_stamp, permitted.pool, *key, access, scheduler_.get_time());
+    const Result<void> status = pool ? check_rights_unchanged(*key) : forward_error(pool);
+    if (!status) {
+      result.get_callback()(forward_error(status));
+      return result;
+    }
+    execute_request(**pool, *key, permitted,
+                    [&peering_delay, set_result = make_deferred_callback(scheduler_, result)](
+                        Result<Body> body, Duration delay = 0s) mutable {
+                      peering_delay += delay;
+                      set_result(std::move(body));
+                    });
+    return result;
+  };
+  NarrowAccess narrow_access(*pg_host_, *maps_.get_map()->find_pool(request.pool), *key);
+  Result<Body> result = co_await narrow_access.serve_request(std::move(request), execute);
+  if (has_error_code(result, ErrorCode::AccessDenied)) {
+    const bool is_current =
+        co_await keys_.wait_until_current(scheduler_, start_time, kKeyConfirmationTimeout);
+    if (!is_current || !check_rights_unchanged(*key)) {
+      result = make_unconfirmed_denial(options_.node_id, result.error());
+    }
+  }
+  on_done(std::move(result), peering_delay);
+}
+
+template <typename Request>
+void ClientService::dispatch_request(const PoolInfo& pool, const AccessKey& key, Request& request,
+                                     auto on_done) {
+  constexpr PoolAccess kFullAccess =
+      std::is_same_v<Request, MutateRequest> ? PoolAccess::Delete : PoolAccess::Read;
+  // authorize_request() has just found the key.
+  std::shared_ptr<const AccessKey> current = keys_.find_key(key.name);
+  if (current->has_pool_access(pool.name, kFullAccess)) {
+    return execute_request(pool, key, request, std::move(on_done));
+  }
+  tasks_.spawn(execute_narrow_request(std::move(current), std::move(request), std::move(on_done)));
 }
 
 template <typename Body>
@@ -218,7 +303,7 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
       &request_class == &bulk_mutations_) {
     return schedule_request(request_class, std::move(request), key, trace, std::move(on_done));
   }
-  execute_request(**pool, key, request, std::move(on_done));
+  dispatch_request(**pool, key, request, std::move(on_done));
 }
 
 template <typename Request, typename Function>
@@ -252,7 +337,7 @@ void ClientService::schedule_request(RequestClass& request_class, Request reques
     const Result<const PoolInfo*> pool = authorize_request(
         request.header.map_stamp, request.pool, key, request_class.access, scheduler_.get_time());
     if (!pool) return finish(forward_error(pool));
-    execute_request(**pool, key, request, std::move(finish));
+    dispatch_request(**pool, key, request, std::move(finish));
   };
   request_class.scheduler.submit_request(key_name, size_bytes, deadline, std::move(start));
 }
@@ -363,26 +448,33 @@ Result<const PoolInfo*> ClientService::authorize_request(MapStamp stamp, PoolId 
 Result<void> ClientService::check_key_rights(const AccessKey& key, const std::string& pool_name,
                                              PoolAccess access, MonotonicTime time) const {
   const std::shared_ptr<const AccessKey> current = keys_.find_key(key.name);
-  if (current && current->secret == key.secret && current->has_pool_access(pool_name, access)) {
+  if (current && current->secret == key.secret &&
+      current->has_access_to_any_prefix(pool_name, access)) {
     return {};
   }
   const auto denial = make_error(ErrorCode::AccessDenied, "key {:?} may not {} pool {:?}", key.name,
-                                 access == PoolAccess::Read ? "read" : "write", pool_name);
+                                 describe_access(access), pool_name);
   if (keys_.is_current(time)) return denial;
-  return make_error(ErrorCode::Unavailable,
-                    "storage node {} cannot confirm its keys with the monitors; by them, {}",
-                    options_.node_id, denial.value().message);
+  return make_unconfirmed_denial(options_.node_id, denial.value());
+}
+
+Result<void> ClientService::check_rights_unchanged(const AccessKey& key) const {
+  const std::shared_ptr<const AccessKey> current = keys_.find_key(key.name);
+  if (current && (current.get() == &key || *current == key)) return {};
+  return make_error(ErrorCode::Unavailable, "the rights of key {:?} have changed; retry", key.name);
 }
 
 // The error is not AccessDenied, because a gateway can learn of a new key before this node.
 Result<void> ClientService::check_gateway_user(const std::string& user_name,
-                                               const std::string& pool_name) const {
+                                               const std::string& pool_name,
+                                               std::string_view object_name,
+                                               PoolAccess access) const {
   if (user_name.empty()) return {};
   const std::shared_ptr<const AccessKey> user = keys_.find_key(user_name);
-  if (user && user->has_pool_access(pool_name, PoolAccess::Write)) return {};
+  if (user && user->has_access(pool_name, object_name, access)) return {};
   return make_error(ErrorCode::Unavailable,
-                    "storage node {} has no key {:?} that may write pool {:?}", options_.node_id,
-                    user_name, pool_name);
+                    "storage node {} has no key {:?} that may {} {:?} in pool {:?}",
+                    options_.node_id, user_name, describe_access(access), object_name, pool_name);
 }
 
 tl::unexpected<Error> ClientService::make_overload_error(const AdmissionCounter& admission) const {

@@ -3,6 +3,7 @@
 #include "node/access_key_table.h"
 #include "node/client_statistics.h"
 #include "node/content_reader.h"
+#include "node/deletion_log.h"
 #include "node/hot_object_cache.h"
 #include "node/hot_object_referrer.h"
 #include "node/reply_header_builder.h"
@@ -15,7 +16,8 @@ namespace reckon {
 //   2. check the map hash, the pool and the key's rights;
 //   3. admission control;
 //   4. wait in the RequestScheduler of its class, if it is large or access keys compete;
-//   5. execute_request(), in which the PgHost checks ownership.
+//   5. NarrowAccess, if the key has rights on only a part of the pool, or may not delete;
+//   6. execute_request(), in which the PgHost checks ownership.
 class ClientService {
  public:
   ClientService(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
@@ -28,8 +30,11 @@ class ClientService {
   void record_write_delay(Duration delay) { headers_.record_write_delay(delay); }
 
   const ClientStatistics& get_statistics() const { return statistics_; }
-  // Call this several times a second after attach_pg_host(), for the slow-request log.
-  void sample_request_stages() { tracker_.sample_stages(*pg_host_, scheduler_.get_time()); }
+  // Call this several times a second after attach_pg_host(), for the logs of requests.
+  void sample_request_stages() {
+    tracker_.sample_stages(*pg_host_, scheduler_.get_time());
+    deletion_log_.write_due_records(scheduler_.get_time());
+  }
 
  private:
   // What one type of request needs, and what it counts toward.
@@ -70,6 +75,11 @@ class ClientService {
                         RequestTracker::TraceHandle trace, Function on_done);
 
   // Each consumes `request` and calls `on_done` once, with the Result of the reply's body.
+  template <typename Request>
+  void dispatch_request(const PoolInfo& pool, const AccessKey& key, Request& request, auto on_done);
+  template <typename Request, typename Body = decltype(Request::Reply::body)>
+  Task<void> execute_narrow_request(std::shared_ptr<const AccessKey> key, Request request,
+                                    std::type_identity_t<Callback<Result<Body>, Duration>> on_done);
   void execute_request(const PoolInfo& pool, const AccessKey& key, ReadRequest& request,
                        auto on_done);
   void execute_request(const PoolInfo& pool, const AccessKey& key, MutateRequest& request,
@@ -85,7 +95,10 @@ class ClientService {
   // Unavailable unless the keys have every change that was acknowledged before `time`.
   Result<void> check_key_rights(const AccessKey& key, const std::string& pool_name,
                                 PoolAccess access, MonotonicTime time) const;
-  Result<void> check_gateway_user(const std::string& user_name, const std::string& pool_name) const;
+  // Fails with Unavailable if the rights of `key`, an entry of `keys_`, have changed since.
+  Result<void> check_rights_unchanged(const AccessKey& key) const;
+  Result<void> check_gateway_user(const std::string& user_name, const std::string& pool_name,
+                                  std::string_view object_name, PoolAccess access) const;
   tl::unexpected<Error> make_overload_error(const AdmissionCounter& admission) const;
   tl::unexpected<Error> make_expiry_error(Duration queue_delay) const;
   tl::unexpected<Error> make_behind_error(Epoch request_epoch) const;
@@ -105,6 +118,7 @@ class ClientService {
   HotObjectCache hot_object_cache_;
   ClientStatistics statistics_;
   RequestTracker tracker_;
+  DeletionLog deletion_log_;
   FairScheduler fair_scheduler_{options_.scheduler, scheduler_};
   RequestClass reads_;
   RequestClass mutations_;

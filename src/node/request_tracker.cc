@@ -1,32 +1,55 @@
 #include "node/request_tracker.h"
 
+#include "map/placement.h"
+#include "protocol/large_object.h"
+
 namespace reckon {
 namespace {
 
 // Keeps the cost of sample_stages() independent of the backlog.
 constexpr size_t kMaxSampledTraceCount = 256;
 
-// The key of a chunk or an upload marker has only a hash of the user's key.
-std::string format_object_field(std::string_view stored_key) {
-  const KeySpace space = get_key_space(stored_key);
-  if (space == KeySpace::Object) return fmt::format("{:?}", stored_key.substr(1));
-  return space == KeySpace::Chunk ? "(chunk)" : "(upload)";
+std::string format_record_field(std::string_view stored_key) {
+  if (get_key_space(stored_key) != KeySpace::Chunk) return "upload";
+  if (get_extent_id(stored_key) == kPartListExtentId) {
+    return fmt::format("part-{}", get_part_number(stored_key));
+  }
+  return fmt::format("chunk-{}", get_chunk_index(stored_key));
+}
+
+// The key of a chunk or an upload marker has only a hash of `object_name`.
+std::string format_object_fields(std::string_view stored_key, std::string_view object_name) {
+  if (get_key_space(stored_key) == KeySpace::Object) {
+    return fmt::format("object={:?}", stored_key.substr(1));
+  }
+  const bool is_name_valid =
+      !object_name.empty() && hash_object_name(object_name) == get_key_hash(stored_key);
+  return fmt::format("object={} record={}",
+                     is_name_valid ? fmt::format("{:?}", object_name) : "(unknown)",
+                     format_record_field(stored_key));
 }
 
 }  // namespace
 
 RequestTracker::Description RequestTracker::describe_request(const ReadRequest& request) {
-  return {Operation::Get, request.pool, request.key};
+  const RequestHeader& header = request.header;
+  return {Operation::Get, request.pool, request.key, 0, header.object_name, header.trace_id};
 }
 
 RequestTracker::Description RequestTracker::describe_request(const ListRequest& request) {
-  return {Operation::List, request.pool};
+  return {.operation = Operation::List, .pool = request.pool, .trace_id = request.header.trace_id};
 }
 
 RequestTracker::Description RequestTracker::describe_request(const MutateRequest& request) {
   const StoredObject& object = request.mutation.object;
-  return {object.info.exists() ? Operation::Put : Operation::Delete, request.pool, object.key,
-          object.data.size()};
+  const bool writes_chunk = object.info.exists() && get_key_space(object.key) == KeySpace::Chunk;
+  return {
+      object.info.exists() ? Operation::Put : Operation::Delete,
+      request.pool,
+      object.key,
+      object.data.size(),
+      writes_chunk ? object.metadata.view().substr(0, kMaxNameSize) : request.header.object_name,
+      request.header.trace_id};
 }
 
 RequestTracker::TraceHandle RequestTracker::begin_request(const Description& description,
@@ -41,6 +64,8 @@ RequestTracker::TraceHandle RequestTracker::begin_request(const Description& des
   trace->operation = description.operation;
   trace->pool = description.pool;
   trace->stored_key = description.stored_key;
+  trace->object_name = description.object_name;
+  trace->trace_id = description.trace_id;
   trace->written_bytes = description.written_bytes;
   trace->arrival_time = trace->attributed_time = time - map_delay;
   trace->stage_durations = {};
@@ -101,11 +126,12 @@ void RequestTracker::log_slow_request(const Trace& trace, bool has_succeeded) {
   }
   std::string details = trace.slow_peer ? fmt::format("peer=node-{} ", *trace.slow_peer) : "";
   details += has_succeeded ? "result=ok" : "result=error";
+  if (trace.trace_id != 0) details += fmt::format(" id={:016X}", trace.trace_id);
   if (const PoolInfo* const pool = maps_.get_map()->find_pool(trace.pool)) {
     details += fmt::format(" pool={:?}", pool->name);
     if (trace.operation != Operation::List) {
-      details += fmt::format(" pg={} object={}", get_pg(*pool, get_key_hash(trace.stored_key)),
-                             format_object_field(trace.stored_key));
+      details += fmt::format(" pg={} {}", get_pg(*pool, get_key_hash(trace.stored_key)),
+                             format_object_fields(trace.stored_key, trace.object_name));
     }
   }
   const RequestOrigin& origin = trace.origin;

@@ -23,6 +23,9 @@ class RequestTracker {
     // Empty for a listing.
     std::string_view stored_key;
     uint64_t written_bytes = 0;
+    // If `stored_key` lacks it, and the request has it.
+    std::string_view object_name;
+    uint64_t trace_id = 0;
   };
 
   struct Sender {
@@ -36,6 +39,8 @@ class RequestTracker {
     Operation operation = Operation::Get;
     PoolId pool;
     std::string stored_key;
+    std::string object_name;
+    uint64_t trace_id = 0;
     uint64_t written_bytes = 0;
     MonotonicTime arrival_time;
     // `stage_durations` cover the time from `arrival_time` to this.

@@ -180,6 +180,8 @@ struct UpdateKeyRequest {
   std::string name;
   std::vector<PoolRights> pool_rights;
   ChangeOrigin origin;
+  // Feature level 5.
+  std::vector<NarrowRights> narrow_rights;
 };
 
 struct ListKeysRequest {

@@ -59,8 +59,15 @@ struct RequestHeader {
   std::chrono::milliseconds remaining_time{};
   // From a gateway: the access key whose share the request counts toward. It grants no right.
   std::string user_name;
+  // From a gateway: the x-amz-request-id of the S3 request. Nodes of 0.4 ignore it.
+  uint64_t trace_id = 0;
+  // The object to which a chunk, a part or a marker belongs, if the sender chooses to name it.
+  // Nodes of 0.4 ignore it.
+  std::string object_name;
 
-  bool is_valid() const { return user_name.size() <= kMaxUserNameSize; }
+  bool is_valid() const {
+    return user_name.size() <= kMaxUserNameSize && object_name.size() <= kMaxNameSize;
+  }
 };
 
 // Also sent by a storage node to a peer that has shown a newer epoch.

@@ -3,6 +3,8 @@
 #include <array>
 #include <boost/endian/conversion.hpp>
 
+#include "common/stored_value.h"
+
 namespace reckon {
 namespace {
 
@@ -29,6 +31,14 @@ uint64_t Manifest::get_size_bytes() const {
   uint64_t size_bytes = 0;
   for (const Extent& extent : extents) size_bytes += extent.size_bytes;
   return size_bytes;
+}
+
+std::string find_object_name(std::string_view key, const Bytes& metadata, const Bytes& data) {
+  const KeySpace space = get_key_space(key);
+  if (space == KeySpace::Object) return std::string(key.substr(1));
+  if (space == KeySpace::Chunk) return std::string(metadata.view());
+  if (space == KeySpace::Receipt) return "";
+  return decode_stored<UploadMarker>(data).value_or(UploadMarker()).object_name;
 }
 
 std::optional<UploadKeys> UploadKeys::parse_key(std::string_view key) {

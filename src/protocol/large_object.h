@@ -88,9 +88,18 @@ struct UploadMarker {
   // The collector deletes the marker once it is this old. Writers renew it before half of that.
   // Release 0.3 left it 0.
   Lifetime lifetime{};
+  // Feature level 5. The access key that created the upload, if that has NarrowRights.
+  std::string creator_name;
 
   bool is_valid() const { return format_version == kLargeObjectFormatVersion; }
 };
+
+// Returns the name of the object to which a record belongs. A receipt has none, and neither has the
+// tombstone of a chunk or a marker.
+std::string find_object_name(std::string_view key, const Bytes& metadata, const Bytes& data);
+inline std::string find_object_name(const StoredObject& record) {
+  return find_object_name(record.key, record.metadata, record.data);
+}
 
 // Builds the stored keys of one upload.
 struct UploadKeys {

@@ -3,13 +3,11 @@ find_package(nlohmann_json REQUIRED)
 add_executable(interactive_client interactive_client.cc)
 target_link_libraries(interactive_client PRIVATE reckon_sdk nlohmann_json::nlohmann_json)
 
-add_executable(client_library_test client_library_test.cc)
-target_include_directories(client_library_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(client_library_test PRIVATE reckon_sdk GTest::gtest_main)
-
-add_executable(client_threads_test client_threads_test.cc)
-target_include_directories(client_threads_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(client_threads_test PRIVATE reckon_sdk GTest::gtest_main)
+foreach(program client_library_test client_threads_test narrow_key_test)
+  add_executable(${program} ${program}.cc)
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${program} PRIVATE reckon_sdk GTest::gtest_main)
+endforeach()
 
 add_executable(exiting_client exiting_client.cc)
 target_link_libraries(exiting_client PRIVATE reckon_sdk)

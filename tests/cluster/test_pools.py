@@ -206,8 +206,8 @@ def test_key_update_applies_to_open_connections(cluster, reckon, gateway):
     assert s3.get_object(Bucket="default", Key="key")["Body"].read() == b"data"
 
     for command in (["create", "tenant"], ["update", "user"]):
-        result = cluster.run_cli("key", *command, "--read=videos/tenant1/", expected_exit_code=2)
-        assert b"whole pool" in result.stderr
+        result = cluster.run_cli("key", *command, "--read=videos,photos", expected_exit_code=2)
+        assert b"applies to a pool" in result.stderr
     cluster.run_cli("key", "update", "absent", "--read=*", expected_exit_code=3)
 
 

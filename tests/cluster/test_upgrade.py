@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.gateway import Gateway
+from harness.gateway import Gateway, create_credentials, expect_error
 from harness.load import Load
 from harness.local_cluster import LocalCluster
 from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
@@ -250,6 +250,37 @@ def test_clients_of_the_previous_release_read_coded_objects(start_cluster):
     for key in objects:
         assert gateway.send_signed_request("PUT", f"/default/{key}", b"next").status == 200
         assert run_previous_cli("get", f"default/{key}", "-") == b"next"
+
+
+def test_previous_release_never_widens_a_narrow_key(start_cluster):
+    cluster = start_released_cluster(start_cluster, PREVIOUS_RECKON, monitor_count=1, node_count=3)
+    config_path = cluster.directory / "user.toml"
+    rights = ("--read=default/own/", "--write=default/own/", "--no-delete")
+    cluster.put_object("other", b"secret")
+    cluster.run_cli("key", "create", "wide", "--write=default")
+    for daemons in ([], cluster.daemons):
+        for daemon in daemons:
+            restart_daemon(cluster, daemon, RECKON)
+        cluster.wait_until_healthy()
+        for command in (["create", "user"], ["update", "wide"]):
+            result = cluster.run_cli("key", *command, *rights, expected_exit_code=ExitCode.USAGE)
+            assert b"cluster finalize" in result.stderr
+    cluster.run_cli("cluster", "finalize")
+    credentials = create_credentials(cluster, "user", *rights, "--output", config_path)
+
+    def run_previous_cli(*arguments, **options):
+        return run_command(PREVIOUS_RECKON, *arguments, "--config", config_path, **options).stdout
+
+    content = os.urandom(3 * MIB)
+    run_previous_cli("put", "default/own/a", "-", stdin=content)
+    run_previous_cli("put", "default/own/a", "-", stdin=content, expected_exit_code=ExitCode.DENIED)
+    run_previous_cli("get", "default/other", "-", expected_exit_code=ExitCode.DENIED)
+    s3 = Gateway(cluster, program=PREVIOUS_RECKON).create_client(credentials)
+    for operation in (s3.get_object, s3.put_object, s3.delete_object):
+        for key in ("other", "own/a"):
+            with expect_error("AccessDenied"):
+                operation(Bucket="default", Key=key)
+    assert run_previous_cli("get", "default/own/a", "-") == content
 
 
 def test_unfinalized_cluster_is_refused_while_it_runs_and_opened_once_it_stops(start_cluster):

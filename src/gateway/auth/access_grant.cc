@@ -19,10 +19,10 @@ bool AccessGrant::is_valid() const {
     if (key == directory->keys.end() || key->second.secret != access_key_->secret) return false;
     identity.access_key = {directory, &key->second};
   }
-  if (!public_key_prefix_) return identity.has_permission(permission_, bucket_name_, "");
+  if (!is_public_) return identity.has_permission(permission_, bucket_name_, key_prefix_);
   const auto bucket = directory->buckets.find(bucket_name_);
   return bucket != directory->buckets.end() &&
-         is_publicly_permitted(bucket->second.settings, permission_, *public_key_prefix_);
+         is_publicly_permitted(bucket->second.settings, permission_, key_prefix_);
 }
 
 }  // namespace reckon::gateway

@@ -15,9 +15,14 @@ class AccessGrant {
         directory_(directory),
         access_key_(identity.access_key),
         permission_(permission),
-        bucket_name_(std::move(bucket_name)) {
-    if (!identity.has_permission(permission, bucket_name_, key_prefix))
-      public_key_prefix_ = key_prefix;
+        bucket_name_(std::move(bucket_name)),
+        key_prefix_(key_prefix),
+        is_public_(!identity.has_permission(permission, bucket_name_, key_prefix)) {
+    // The request relies on the right to overwrite if it has that.
+    if (permission == Permission::Write &&
+        identity.has_permission(Permission::Delete, bucket_name_, key_prefix)) {
+      permission_ = Permission::Delete;
+    }
   }
 
   // Fails with AccessDenied if the grant has ended, or with Unavailable if that is unknown.
@@ -32,8 +37,9 @@ class AccessGrant {
   std::shared_ptr<const AccessKey> access_key_;
   Permission permission_;
   std::string bucket_name_;
-  // Set if the grant depends on public access.
-  std::optional<std::string> public_key_prefix_;
+  std::string key_prefix_;
+  // The grant depends on public access.
+  bool is_public_;
 };
 
 }  // namespace reckon::gateway

@@ -53,10 +53,18 @@ bool is_publicly_permitted(const BucketSettings& settings, Permission permission
 bool Identity::has_permission(Permission permission, std::string_view bucket,
                               std::string_view key_prefix) const {
   if (!access_key || (token && token->rights.pool_name != bucket)) return false;
-  const bool can_read =
-      access_key->has_pool_access(bucket, PoolAccess::Read) && (!token || token->rights.can_read);
-  const bool can_write =
-      access_key->has_pool_access(bucket, PoolAccess::Write) && (!token || token->rights.can_write);
+  const auto is_in_token = [&](PoolAccess access) {
+    return !token ||
+           (access == PoolAccess::Read ? token->rights.can_read : token->rights.can_write);
+  };
+  const auto has_any_access = [&](PoolAccess access) {
+    return access_key->has_access_to_any_prefix(bucket, access) && is_in_token(access);
+  };
+  const auto has_access = [&](PoolAccess access) {
+    return access_key->has_access(bucket, key_prefix, access) && is_in_token(access);
+  };
+  const bool can_read = has_access(PoolAccess::Read);
+  const bool can_write = has_access(PoolAccess::Write);
   const bool is_in_scope = !token || key_prefix.starts_with(token->key_prefix);
   switch (permission) {
     case Permission::ReadWrite:
@@ -67,10 +75,17 @@ bool Identity::has_permission(Permission permission, std::string_view bucket,
       return can_read && is_in_scope;
     case Permission::Write:
       return can_write && is_in_scope;
+    case Permission::Delete:
+      return has_access(PoolAccess::Delete) && is_in_scope;
+    case Permission::ReadDelete:
+      return can_read && has_access(PoolAccess::Delete) && is_in_scope;
+    case Permission::DeleteAny:
+      return has_any_access(PoolAccess::Delete) && is_in_scope;
     case Permission::Inspect:
-      return can_read || can_write;
+      return has_any_access(PoolAccess::Read) || has_any_access(PoolAccess::Write);
     case Permission::Manage:
-      return can_read && can_write && !token;
+      return access_key->has_pool_access(bucket, PoolAccess::Read) &&
+             access_key->has_pool_access(bucket, PoolAccess::Delete) && !token;
     case Permission::Publish:
       return access_key->role == Role::Admin && !token;
   }

@@ -13,11 +13,17 @@ enum class Permission : uint8_t {
   List,
   // The right to read, even in a public bucket: for the tags and the ACL of an object.
   ReadSettings,
+  // Creates objects, and replaces them only with Delete.
   Write,
   ReadWrite,
+  // Also for changing the settings of an object.
+  Delete,
+  ReadDelete,
+  // Delete on some prefix, for a request that checks each of its keys.
+  DeleteAny,
   // Either right, on any key: for learning that the bucket exists.
   Inspect,
-  // Both rights, without a token: for creating, deleting and configuring the bucket.
+  // All rights on all keys, without a token: for creating, deleting and configuring the bucket.
   Manage,
   // An admin key, without a token: for making the bucket public.
   Publish,

@@ -27,6 +27,7 @@ Task<void> wait_for_future(Future<> future) { co_await future; }
 Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
                                    std::optional<std::string_view> etags, Task<void> preparation) {
   RECKON_CO_RETURN_IF_ERROR(validate_key(path.key));
+  RECKON_CO_RETURN_IF_ERROR(check_right_to_overwrite(request, path));
   FencedCommit commit(request, make_object_key(path.key));
   co_await std::move(preparation);
   RemoveOptions options;

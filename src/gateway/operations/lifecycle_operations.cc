@@ -58,7 +58,11 @@ ResponseTask handle_put_bucket_lifecycle(const S3Request& request) {
     RECKON_CO_RETURN_IF_ERROR(cluster_time);
     update.cluster_time = *cluster_time;
   }
-  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(request, std::move(update)));
+  const Result<void> result = co_await update_bucket(request, std::move(update));
+  if (has_error_code(result, ErrorCode::Unsafe)) {
+    co_return make_http_error(kAccessDenied, "{}", result.error().message);
+  }
+  RECKON_CO_RETURN_IF_ERROR(result);
   co_return HttpResponse();
 }
 

@@ -44,6 +44,20 @@ Task<Result<UploadState>> read_stored_upload(const S3Request& request) {
   return read_upload_state(request.router, get_upload(request), request.services.get_timeout());
 }
 
+// A key that may not delete must not discard or replace the parts of another.
+Task<S3Result<void>> check_upload_creator(const S3Request& request) {
+  if (request.may_overwrite()) co_return {};
+  const Result<Upload> upload =
+      co_await Upload::open(request.router, get_upload(request), request.services.get_timeout());
+  // A closed upload cannot change, and its receipt may answer the request.
+  if (has_error_code(upload, ErrorCode::NotFound)) co_return {};
+  RECKON_CO_RETURN_IF_ERROR(upload);
+  const std::string& key_name = request.identity.access_key->name;
+  if (upload->get_creator_name() == key_name) co_return {};
+  co_return make_http_error(
+      kAccessDenied, "key {:?} may not delete, so it may change only its own uploads", key_name);
+}
+
 S3Result<void> require_upload_checksum(const Upload& upload, PayloadReader& payload) {
   const Result<Metadata> metadata = decode_metadata(upload.get_metadata());
   RECKON_RETURN_IF_ERROR(metadata);
@@ -54,6 +68,7 @@ S3Result<void> require_upload_checksum(const Upload& upload, PayloadReader& payl
 Task<S3Result<void>> store_part(const S3Request& request, PayloadReader& payload, bool is_private) {
   const S3Result<uint32_t> number = request.parse_part_number();
   RECKON_CO_RETURN_IF_ERROR(number);
+  RECKON_CO_RETURN_IF_ERROR(co_await check_upload_creator(request));
   const Result<Upload> upload =
       co_await Upload::open(request.router, get_upload(request), request.services.get_timeout());
   RECKON_CO_RETURN_IF_ERROR(check_upload_result(upload));
@@ -204,9 +219,11 @@ ResponseTask handle_create_upload(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(checksum);
   RECKON_CO_RETURN_IF_ERROR(co_await remove_previous_md5(request, *metadata));
   if (*checksum) (*checksum)->add_to_metadata(*metadata);
+  const AccessKey& key = *request.identity.access_key;
+  const UploadAccess access{request.get_header(kAclName) == "public-read",
+                            key.narrow_rights.empty() ? "" : key.name};
   const Result<MultipartUpload> upload = co_await create_upload_with_acl(
-      request.router, request.path, {std::move(*metadata), request.services.get_timeout()},
-      request.get_header(kAclName) == "public-read");
+      request.router, request.path, {std::move(*metadata), request.services.get_timeout()}, access);
   RECKON_CO_RETURN_IF_ERROR(upload);
   XmlWriter xml = start_upload_document("InitiateMultipartUploadResult", request);
   xml.add_text("UploadId", upload->upload_id);
@@ -278,6 +295,7 @@ ResponseTask handle_list_parts(const S3Request& request) {
 ResponseTask handle_complete_upload(const S3Request& request) {
   const S3Result<CompletionRequest> completion = co_await read_completion_request(request);
   RECKON_CO_RETURN_IF_ERROR(completion);
+  RECKON_CO_RETURN_IF_ERROR(co_await check_upload_creator(request));
   const S3Result<UploadReceipt> receipt = co_await execute_completion(request, *completion);
   RECKON_CO_RETURN_IF_ERROR(receipt);
   XmlWriter xml = start_upload_document("CompleteMultipartUploadResult", request);
@@ -292,6 +310,7 @@ ResponseTask handle_complete_upload(const S3Request& request) {
 }
 
 ResponseTask handle_abort_upload(const S3Request& request) {
+  RECKON_CO_RETURN_IF_ERROR(co_await check_upload_creator(request));
   RECKON_CO_RETURN_IF_ERROR(check_upload_result(co_await commit_upload_abort(
       request.router, get_upload(request), request.services.get_timeout(),
       std::bind_front(commit_abort, std::cref(request)))));

@@ -22,10 +22,15 @@ std::string_view describe_permission(Permission permission) {
       return "the right to write";
     case Permission::ReadWrite:
       return "the rights to read and write";
+    case Permission::Delete:
+    case Permission::DeleteAny:
+      return "the right to write, without --no-delete,";
+    case Permission::ReadDelete:
+      return "the rights to read and write, without --no-delete,";
     case Permission::Inspect:
       return "the right to read or write";
     case Permission::Manage:
-      return "the rights to read and write, without a token, to manage";
+      return "the rights to read, write and delete every key, without a token, to manage";
     case Permission::Publish:
       break;
   }

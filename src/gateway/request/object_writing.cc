@@ -91,6 +91,10 @@ Task<S3Result<Version>> find_matching_version(const S3Request& request, const Ob
   co_return make_http_error(kPreconditionFailed, "the object's ETag is not {:?}", etags);
 }
 
+S3Result<void> check_right_to_overwrite(const S3Request& request, const ObjectPath& path) {
+  return check_permission(request, Permission::Delete, {request.bucket_name, path.key});
+}
+
 Task<S3Result<PutOptions>> resolve_write_conditions(const S3Request& request) {
   const auto required_etags = request.http.headers.find_value("if-match");
   const auto excluded_etags = request.http.headers.find_value("if-none-match");
@@ -98,7 +102,8 @@ Task<S3Result<PutOptions>> resolve_write_conditions(const S3Request& request) {
     co_return make_http_error(kNotImplemented,
                               "a write supports either If-Match or If-None-Match: *");
   }
-  PutOptions options{.if_absent = excluded_etags.has_value(),
+  if (required_etags) RECKON_CO_RETURN_IF_ERROR(check_right_to_overwrite(request, request.path));
+  PutOptions options{.if_absent = excluded_etags || !request.may_overwrite(),
                      .timeout = request.services.get_timeout()};
   if (required_etags) {
     const S3Result<Version> version =
@@ -112,7 +117,11 @@ Task<S3Result<PutOptions>> resolve_write_conditions(const S3Request& request) {
 Task<S3Result<void>> check_mutation(const S3Request& request, const ObjectPath& path,
                                     std::optional<std::string_view> etags, Result<Version> result) {
   if (result) co_return {};
-  if (!etags || result.error().code != ErrorCode::ConditionFailed) co_return forward_error(result);
+  if (result.error().code != ErrorCode::ConditionFailed) co_return forward_error(result);
+  if (!request.http.headers.contains("if-none-match")) {
+    RECKON_CO_RETURN_IF_ERROR(check_right_to_overwrite(request, path));
+  }
+  if (!etags) co_return forward_error(result);
   RECKON_CO_RETURN_IF_ERROR(co_await find_matching_version(request, path, *etags));
   co_return make_http_error(kConditionalRequestConflict,
                             "the object was rewritten during the request; retry");

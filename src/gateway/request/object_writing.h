@@ -22,7 +22,10 @@ Task<Result<void>> set_metadata_entry(const S3Request& request, std::string name
 Task<S3Result<Version>> find_matching_version(const S3Request& request, const ObjectPath& path,
                                               std::string_view etags);
 
-// Turns If-Match and If-None-Match into conditions that the pg's primary checks atomically.
+S3Result<void> check_right_to_overwrite(const S3Request& request, const ObjectPath& path);
+
+// Turns If-Match, If-None-Match and a missing right to overwrite into conditions that the pg's
+// primary checks atomically.
 Task<S3Result<PutOptions>> resolve_write_conditions(const S3Request& request);
 
 // Translates the result of a mutation that was conditional on a version with one of `etags`, if

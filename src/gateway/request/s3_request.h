@@ -17,6 +17,11 @@ struct S3Request {
   S3Result<uint64_t> parse_integer_parameter(std::string_view name, uint64_t default_value) const;
   S3Result<uint32_t> parse_part_number() const;
 
+  // Returns whether the sender may replace the object of `path`.
+  bool may_overwrite() const {
+    return identity.has_permission(Permission::Delete, bucket_name, path.key);
+  }
+
   Reservation create_memory_reservation() const { return {services.shared.memory, account}; }
   S3Result<PayloadReader> open_payload(PayloadLimit limit, const FieldList& headers) const;
   // Reads the whole body, which may be empty.
@@ -36,12 +41,12 @@ struct S3Request {
   const AccessGrant& grant;
   // Of the directory that `identity` is from.
   uint64_t rebuild_number = 0;
+  // For every request to the cluster. It lives until the response has been sent.
+  RequestRouter& router;
   // Not set for ListBuckets and CreateBucket.
   BucketInfo bucket;
   // As the user wrote it.
   std::string bucket_name = path.pool;
-  // For every request to the cluster.
-  RequestRouter& router = services.get_user_router(identity.access_key.get());
 };
 
 }  // namespace reckon::gateway

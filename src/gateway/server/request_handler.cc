@@ -123,8 +123,10 @@ ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& 
   const AccessGrant grant(services.loop, services.shared.directory, *identity, route.permission,
                           path.pool, key_prefix);
   AuthorizedBody authorized_body(body, grant);
+  context.router = std::make_unique<TracingRouter>(
+      services.get_user_router(identity->access_key.get()), context.trace_id, path.key);
   S3Request request{services, http,  authorized_body, std::move(path), std::move(*identity),
-                    account,  grant, rebuild_number};
+                    account,  grant, rebuild_number,  *context.router};
   if (route.handle_request == handle_create_bucket) {
     RECKON_CO_RETURN_IF_ERROR(check_permission(request, route.permission, request.path));
   } else if (route.resource != Resource::Service) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/operations/operations.h"
+#include "gateway/tracing_router.h"
 
 namespace reckon::gateway {
 
@@ -16,6 +17,10 @@ struct RequestContext {
   FieldList cors_headers;
   // Set once the request counts against its user's share of the connections.
   std::optional<Reservation> admission;
+  // The x-amz-request-id.
+  uint64_t trace_id = 0;
+  // Set once the request is admitted.
+  std::unique_ptr<TracingRouter> router;
 };
 
 // Authenticates, authorizes and executes a request. It reaches the network and time only through

@@ -138,6 +138,7 @@ Task<void> Worker::serve_connection(FileDescriptor descriptor, uint64_t id, Addr
     ++active_request_count_;
     co_await serve_request(socket, connection, state->request);
     --active_request_count_;
+    state->request.router.reset();
     if (!state->request.admission) continue;
     state->request.admission.reset();
     state->last_use_time = loop_.get_time();
@@ -172,7 +173,8 @@ Task<void> Worker::serve_request(const ClientSocket& socket, HttpConnection& con
   // This clock stops while the socket waits for the client.
   const auto get_server_time = [&] { return loop_.get_time() - socket.get_total_wait_time(); };
   const MonotonicTime operation_start_time = get_server_time();
-  const std::string request_id = fmt::format("{:016X}", loop_.generate_random());
+  context.trace_id = loop_.generate_random();
+  const std::string request_id = fmt::format("{:016X}", context.trace_id);
   context.operation_name = RequestContext().operation_name;
   context.key_name.clear();
   HttpResult<HttpRequest> request = co_await connection.read_request();

@@ -1,8 +1,10 @@
 #include "monitor/admin/cluster_admin_service.h"
 
+#include "map/feature_level.h"
 #include "monitor/admin/key_users.h"
 #include "monitor/state/names.h"
 #include "monitor/state/suspended_access.h"
+#include "protocol/stored_key.h"
 
 namespace reckon {
 namespace {
@@ -10,34 +12,53 @@ namespace {
 // Every storage node receives all keys in one frame.
 constexpr size_t kMaxKeySetBytes = kMiB;
 
-std::string describe_rights(const std::vector<PoolRights>& pool_rights) {
+// Returns the key with only the name and the rights that `request` gives it.
+AccessKey make_updated_key(const UpdateKeyRequest& request) {
+  return {.name = request.name,
+          .pool_rights = request.pool_rights,
+          .narrow_rights = request.narrow_rights};
+}
+
+std::string describe_rights(const AccessKey& key) {
   std::string text;
-  for (const PoolRights& rights : pool_rights) {
-    if (rights.can_read) text += fmt::format(" read={:?}", rights.pool_name);
-    if (rights.can_write) text += fmt::format(" write={:?}", rights.pool_name);
+  for (const NarrowRights& rights : key.list_rights()) {
+    const std::string scope = rights.format_scope();
+    if (rights.can_read) text += fmt::format(" read={:?}", scope);
+    if (rights.can_write) {
+      text += fmt::format(" {}={:?}", rights.can_delete ? "write" : "write_no_delete", scope);
+    }
   }
   return text;
 }
 
 // A right may precede its pool, but must be able to name one.
-Result<void> validate_rights(const std::vector<PoolRights>& pool_rights) {
-  for (const PoolRights& rights : pool_rights) {
+Result<void> validate_rights(const StateDraft& draft, const AccessKey& key) {
+  if (!key.narrow_rights.empty() &&
+      draft.get_map().get_settings().feature_level < kRelease05FeatureLevel) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "a prefix or --no-delete needs `reckon cluster finalize`");
+  }
+  for (const NarrowRights& rights : key.list_rights()) {
+    if (rights.prefix.size() > kMaxNameSize) {
+      return make_error(ErrorCode::InvalidArgument, "a prefix has {} bytes; the limit is {}",
+                        rights.prefix.size(), kMaxNameSize);
+    }
     const Result<void> result = validate_name("pool", rights.pool_name);
     if (result || rights.pool_name == "*") continue;
     return make_error(ErrorCode::InvalidArgument,
-                      "a right applies to a whole pool or to \"*\", not to {:?}: {}",
+                      "a right applies to a pool or to \"*\", not to {:?}: {}",
                       rights.pool_name.substr(0, kMaxLabelSize), result.error().message);
   }
   return {};
 }
 
-Result<void> validate_key(const AccessKey& key) {
+Result<void> validate_key(const StateDraft& draft, const AccessKey& key) {
   RECKON_RETURN_IF_ERROR(validate_name("key", key.name));
   if (key.secret.size() != AccessKey::kSecretSize) {
     return make_error(ErrorCode::InvalidArgument, "a secret must have {} bytes, not {}",
                       AccessKey::kSecretSize, key.secret.size());
   }
-  return validate_rights(key.pool_rights);
+  return validate_rights(draft, key);
 }
 
 // Suspended keys count, so that their confirmation cannot exceed the limit.
@@ -51,8 +72,9 @@ Result<void> check_key_set_size(const ClusterRecord& record, size_t added_bytes,
                     kMaxKeySetBytes);
 }
 
-Result<void> add_key(ClusterRecord& record, const AccessKey& key) {
-  RECKON_RETURN_IF_ERROR(validate_key(key));
+Result<void> add_key(StateDraft& draft, const AccessKey& key) {
+  RECKON_RETURN_IF_ERROR(validate_key(draft, key));
+  ClusterRecord& record = draft.edit_cluster_record();
   if (find_suspended_key(record, key.name) != nullptr) {
     return make_error(ErrorCode::AlreadyExists,
                       "key \"{}\" already exists, and is suspended; see `reckon access list`",
@@ -70,15 +92,24 @@ Result<void> add_key(ClusterRecord& record, const AccessKey& key) {
   return {};
 }
 
-bool reduces_rights(const AccessKey& key, const std::vector<PoolRights>& new_rights) {
-  return std::ranges::all_of(new_rights, [&](const PoolRights& rights) {
-    return (!rights.can_read || key.has_pool_access(rights.pool_name, PoolAccess::Read)) &&
-           (!rights.can_write || key.has_pool_access(rights.pool_name, PoolAccess::Write));
+bool reduces_rights(const AccessKey& key, const AccessKey& updated_key) {
+  return std::ranges::all_of(updated_key.list_rights(), [&](const NarrowRights& rights) {
+    const auto has_access = [&](PoolAccess access) {
+      return key.has_access(rights.pool_name, rights.prefix, access);
+    };
+    return (!rights.can_read || has_access(PoolAccess::Read)) &&
+           (!rights.can_write ||
+            has_access(rights.can_delete ? PoolAccess::Delete : PoolAccess::Write));
   });
 }
 
+size_t get_rights_size(const AccessKey& key) {
+  return get_encoded_size(key.pool_rights) + get_encoded_size(key.narrow_rights);
+}
+
 // A suspended key stays suspended.
-Result<void> update_key(ClusterRecord& record, const UpdateKeyRequest& request) {
+Result<void> update_key(StateDraft& draft, const AccessKey& request) {
+  ClusterRecord& record = draft.edit_cluster_record();
   std::vector<AccessKey>& keys = find_suspended_key(record, request.name) != nullptr
                                      ? record.suspended_access.keys
                                      : record.access_keys.keys;
@@ -91,15 +122,16 @@ Result<void> update_key(ClusterRecord& record, const UpdateKeyRequest& request) 
     return make_error(ErrorCode::InvalidArgument,
                       "key {:?} is not a client key, so its role decides its rights", request.name);
   }
-  RECKON_RETURN_IF_ERROR(validate_rights(request.pool_rights));
-  const size_t old_size = get_encoded_size(key->pool_rights);
-  const size_t new_size = get_encoded_size(request.pool_rights);
+  RECKON_RETURN_IF_ERROR(validate_rights(draft, request));
+  const size_t old_size = get_rights_size(*key);
+  const size_t new_size = get_rights_size(request);
   // A list of pools that replaces "*" is longer, and may exceed the limit by this much in total.
-  const size_t allowance = reduces_rights(*key, request.pool_rights) ? kMaxKeySetBytes : 0;
+  const size_t allowance = reduces_rights(*key, request) ? kMaxKeySetBytes : 0;
   if (new_size > old_size) {
     RECKON_RETURN_IF_ERROR(check_key_set_size(record, new_size - old_size, allowance));
   }
   key->pool_rights = request.pool_rights;
+  key->narrow_rights = request.narrow_rights;
   ++record.access_keys.version;
   return {};
 }
@@ -148,16 +180,16 @@ Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettings
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(CreateKeyRequest request) {
   const AccessKey& key = request.key;
-  co_return co_await change_keys(
-      request.origin, fmt::format("create key {:?}{}", key.name, describe_rights(key.pool_rights)),
-      [&](StateDraft& draft) { return add_key(draft.edit_cluster_record(), key); });
+  co_return co_await change_keys(request.origin,
+                                 fmt::format("create key {:?}{}", key.name, describe_rights(key)),
+                                 [&](StateDraft& draft) { return add_key(draft, key); });
 }
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(UpdateKeyRequest request) {
+  const AccessKey key = make_updated_key(request);
   co_return co_await change_keys(
-      request.origin,
-      fmt::format("update key {:?}{}", request.name, describe_rights(request.pool_rights)),
-      [&](StateDraft& draft) { return update_key(draft.edit_cluster_record(), request); });
+      request.origin, fmt::format("update key {:?}{}", request.name, describe_rights(key)),
+      [&](StateDraft& draft) { return update_key(draft, key); });
 }
 
 Task<Result<std::vector<AccessKey>>> ClusterAdminService::handle_request(

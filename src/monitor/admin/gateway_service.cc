@@ -13,7 +13,7 @@ GatewayDirectory build_directory(const ReplicatedState& state) {
   GatewayDirectory directory{.version = get_directory_version(state)};
   for (const AccessKey& key : record.access_keys.keys) {
     if (const std::optional<std::string> secret = derive_s3_secret(key)) {
-      directory.keys[key.name] = {key.name, *secret, key.role, key.pool_rights};
+      directory.keys[key.name] = {key.name, *secret, key.role, key.pool_rights, key.narrow_rights};
     }
   }
   for (const PoolInfo& pool : state.get_map()->get_settings().pools) {
@@ -70,6 +70,20 @@ std::string_view describe_policy_change(const UpdateBucketRequest& request) {
   return request.policy->document.empty() ? " policy=deleted" : " policy=replaced";
 }
 
+// A rule can delete every object, which the protection of a pool is to prevent.
+Result<void> check_right_to_add_rules(const StateDraft& draft, const UpdateBucketRequest& request) {
+  const PoolInfo pool = draft.get_map().get_pool(request.pool).value();
+  if (!pool.is_protected || request.lifecycle_rules->empty()) return {};
+  const ChangeOrigin& origin = request.origin;
+  const std::string& name = origin.user_key_name.empty() ? origin.key_name : origin.user_key_name;
+  const std::vector<AccessKey>& keys = draft.get_cluster_record().access_keys.keys;
+  const auto key = std::ranges::find(keys, name, &AccessKey::name);
+  if (key != keys.end() && key->role == Role::Admin) return {};
+  return make_error(ErrorCode::Unsafe,
+                    "pool {:?} is protected, so lifecycle rules need an admin key, not {:?}",
+                    pool.name, name);
+}
+
 Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request) {
   RECKON_RETURN_IF_ERROR(draft.get_map().get_pool(request.pool));
   const auto& buckets = draft.get_cluster_record().buckets.settings;
@@ -83,6 +97,7 @@ Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request
                                             kMaxTotalCorsSize));
   }
   if (request.lifecycle_rules) {
+    RECKON_RETURN_IF_ERROR(check_right_to_add_rules(draft, request));
     RECKON_RETURN_IF_ERROR(
         check_rules_size(draft.get_cluster_record().buckets, request.pool, *request.lifecycle_rules,
                          &BucketSettings::lifecycle_rules, kMaxTotalLifecycleSize));

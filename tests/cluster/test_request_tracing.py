@@ -1,0 +1,58 @@
+"""What the logs of storage nodes show about the origin of requests."""
+
+import os
+import re
+
+from harness.gateway import Gateway
+from harness.processes import wait_until
+
+
+def read_node_logs(cluster):
+    return "".join(cluster.get_log_path(node).read_text() for node in cluster.nodes)
+
+
+def test_slow_chunks_and_parts_name_their_s3_request(start_cluster):
+    def start_gateway():
+        """A node logs only 20 records in 10 s."""
+        cluster.kill_daemons(cluster.nodes)
+        cluster.start_daemons(cluster.nodes)
+        cluster.wait_until_healthy()
+        return Gateway(cluster).create_client()
+
+    def find_records(response, operation):
+        request_id = response["ResponseMetadata"]["RequestId"]
+        return set(re.findall(rf"operation={operation} .* id={request_id} .* (object=.*) suppr",
+                              read_node_logs(cluster)))
+
+    cluster = start_cluster("--set=node.slow_request_threshold=0s", monitor_count=1, node_count=1)
+    s3 = start_gateway()
+    source = {"Bucket": "default", "Key": "source"}
+    response = s3.put_object(**source, Body=os.urandom(3 << 19))
+    assert find_records(response, "put") == {
+        'object="source"', 'object="source" record=upload', 'object="source" record=chunk-0',
+        'object="source" record=chunk-1'}
+    response = s3.get_object(**source, Range="bytes=1048576-1048580")
+    response["Body"].read()
+    assert find_records(response, "get") == {'object="source"', 'object="source" record=chunk-1'}
+    upload = {"Bucket": "default", "Key": "copy"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+
+    response = start_gateway().upload_part_copy(
+        **upload, PartNumber=7, CopySource="default/source", CopySourceRange="bytes=0-9")
+    assert 'object="source" record=chunk-0' in find_records(response, "get")
+    assert 'object="copy" record=part-7' in find_records(response, "put")
+
+
+def test_nodes_log_bulk_deletions_of_every_interface(start_cluster):
+    cluster = start_cluster(monitor_count=1, node_count=1)
+    gateway = Gateway(cluster)
+    s3 = gateway.create_client()
+    for prefix in ("native", "s3"):
+        for index in range(5):
+            s3.put_object(Bucket="default", Key=f"{prefix}/{index}")
+    cluster.run_cli("delete", "default/native/", "--prefix")
+    s3.delete_objects(Bucket="default",
+                      Delete={"Objects": [{"Key": f"s3/{index}"} for index in range(5)]})
+    for key_name, prefix in ((r"\w+", "native/"), (gateway.credentials.access_key, "s3/")):
+        pattern = f'bulk deletion key="{key_name}" pool="default" prefix="{prefix}" object_count=5 '
+        wait_until(lambda: re.search(pattern, read_node_logs(cluster)), pattern)
