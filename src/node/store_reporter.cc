@@ -205,6 +205,11 @@ Result<InventoryPage> StoreReporter::make_page(uint64_t first_index) {
   const auto later_pgs = std::span(pgs).subspan(std::min(first_index, pgs.size()));
   page.replicas = summarize_replicas(
       store_, later_pgs.first(std::min(kPageReplicaCount, later_pgs.size())), /*may_block=*/true);
+  for (ReplicaSummary& summary : page.replicas) {
+    // The count includes a sibling's locators, and a rebuild would take their shards for lost.
+    uint64_t& count = summary.locator_digest.version_count;
+    if (store_.is_migrating(summary.pg)) count = std::min<uint64_t>(count, 1);
+  }
   if (first_index == 0) {
     Result<MapUpdate> saved_map = map_file_.load_map();
     RECKON_RETURN_IF_ERROR(saved_map);

@@ -8,6 +8,7 @@
 #include "map/zone_rules.h"
 #include "monitor/rebuild/pg_record_rebuild.h"
 #include "monitor/rebuild/slot_table_rebuild.h"
+#include "monitor/rebuild/split_rebuild.h"
 #include "monitor/state/lifecycle_edits.h"
 #include "monitor/state/suspended_access.h"
 
@@ -75,12 +76,40 @@ void add_undefined_pools(MapSettings& settings, const ReplicasByPg& replicas_by_
       settings.next_pool_id = std::max(settings.next_pool_id, PoolId{pg.pool.value + 1});
     }
     PoolInfo& pool = *position;
-    pool.pg_count = std::bit_ceil(pg.get_hash_prefix() + 1);
+    pool.pg_count =
+        std::max(pool.pg_count, std::bit_ceil((pg.get_hash_prefix() >> pg.get_split_depth()) + 1));
     const size_t member_count = rebuild_pg_record(replicas).record.writable.members.size();
     pool.replica_count = std::max<size_t>(
         {pool.replica_count, member_count,
          std::min<size_t>(member_count + lost_node_count, PoolInfo{}.replica_count)});
   }
+}
+
+// The survivor's splits count too: all stores of a child may be lost, and only its record shows
+// that the parent's stores lack its writes.
+void adopt_splits(MapSettings& settings, const ReplicasByPg& replicas_by_pg,
+                  const ClusterMap& survivor_map) {
+  for (PoolInfo& pool : settings.pools) {
+    const auto first = replicas_by_pg.lower_bound({pool.id, 0});
+    for (auto entry = first; entry != replicas_by_pg.end() && entry->first.pool == pool.id;
+         ++entry) {
+      adopt_split(pool, entry->first);
+    }
+    const PoolInfo* const known_pool = survivor_map.find_pool(pool.id);
+    if (known_pool != nullptr && known_pool->name == pool.name) {
+      for (const PgId pg : list_pg_ids(*known_pool)) adopt_split(pool, pg);
+    }
+    settings.min_client_level = std::max(settings.min_client_level, pool.get_client_level());
+  }
+  settings.feature_level = std::max(settings.feature_level, settings.min_client_level);
+}
+
+// Returns the pg of `map` that has the first key hash of `pg`, or `pg` if `map` has none.
+PgId find_overlapping_pg(const ClusterMap& map, PgId pg) {
+  const PoolInfo* const pool = map.find_pool(pg.pool);
+  const std::vector<PgId> pgs =
+      pool != nullptr ? list_overlapping_pgs(*pool, pg) : std::vector<PgId>();
+  return pgs.empty() ? pg : pgs.front();
 }
 
 // Applies the change of `field` from `before` to `after`, if any.
@@ -109,6 +138,8 @@ void apply_logged_changes(MapDelta& map, const Survivor& survivor) {
     apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::quota_bytes);
     apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::has_reached_quota);
     apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::coding);
+    apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::is_autoscaled);
+    pool.target_split_depth = std::max(pool.target_split_depth, new_pool->target_split_depth);
   }
   for (const PoolInfo& pool : after.get_pools()) {
     if (pool.id != settings.next_pool_id ||
@@ -178,6 +209,7 @@ Result<MapDelta> rebuild_map(const RebuildOptions& options, const Survivor& surv
   add_undefined_pools(*newest_map.settings, replicas, survey.get_lost_node_ids().size());
   if (!survey.is_survivor_map_superseded()) apply_logged_changes(newest_map, survivor);
   add_undefined_codes(*newest_map.settings, survey);
+  adopt_splits(*newest_map.settings, replicas, *survivor.state.get_map());
   const Result<MapPointer> base = apply_delta(nullptr, newest_map);
   RECKON_RETURN_IF_ERROR(base);
 
@@ -333,7 +365,8 @@ bool may_need_quarantine(const StoreSurvey& survey, const PoolInfo& pool) {
 std::optional<Activation> find_lost_activation(const Survivor& survivor, const StoreSurvey& survey,
                                                PgId pg, std::span<const ReportedReplica> replicas,
                                                const Activation& rebuilt, bool has_shards) {
-  const PgRecord* const record = survivor.state.get_pg_records().find_record(pg);
+  const PgRecord* const record = survivor.state.get_pg_records().find_record(
+      find_overlapping_pg(*survivor.state.get_map(), pg));
   if (record != nullptr && !record->writable.members.empty() && !survey.is_survivor_forked()) {
     // Each member stages an activation before it is proposed, and drops it only for a later one.
     const bool is_reported = std::ranges::any_of(replicas, [&](const ReportedReplica& replica) {
@@ -343,7 +376,8 @@ std::optional<Activation> find_lost_activation(const Survivor& survivor, const S
     return record->writable;
   }
   const ClusterMap& map = *survey.get_newest_map();
-  Activation activation{{map.get_epoch(), 1}, get_members(map, compute_target_set(map, pg))};
+  Activation activation{{map.get_epoch(), 1},
+                        get_members(map, compute_target_set(map, find_overlapping_pg(map, pg)))};
   if (!rebuilt.members.empty() || activation.members.empty()) return std::nullopt;
   const bool is_lost = std::ranges::none_of(activation.members, [&](const Member& member) {
     const auto store = survey.get_stores().find(member.node_id);
@@ -364,8 +398,10 @@ bool has_version_without_intact_copy(std::span<const ReportedReplica> replicas) 
 }
 
 // A former member, or one that is recovering, may still have locators that were deleted since. The
-// latter counts only if no member has the whole history.
-uint64_t count_locators(std::span<const ReportedReplica> replicas, const Activation& activation) {
+// latter counts only if no member has the whole history. An ancestor's count only suggests that
+// `pg` has some.
+uint64_t count_locators(PgId pg, std::span<const ReportedReplica> replicas,
+                        const Activation& activation) {
   std::pair<bool, uint64_t> best;
   for (const ReportedReplica& replica : replicas) {
     if (activation.find_member(replica.store_id) == nullptr) continue;
@@ -374,26 +410,28 @@ uint64_t count_locators(std::span<const ReportedReplica> replicas, const Activat
     const bool has_whole_history =
         summary.activation == activation.id && summary.has_whole_log(activation.id) &&
         summary.list_intact_ranges().contains(SequenceRange{0, activation.start_after});
-    best = std::max(best, {has_whole_history, summary.locator_digest.version_count});
+    const uint64_t max_count = summary.pg == pg ? UINT64_MAX : 1;
+    best = std::max(best,
+                    {has_whole_history, std::min(summary.locator_digest.version_count, max_count)});
   }
   return best.second;
 }
 
 // Requires the rebuilt pg records. Adds the pgs whose shards were on lost nodes to `summary`.
 void rebuild_slot_tables(ReplicatedState& state, RebuildSummary& summary, const StoreSurvey& survey,
-                         ReplicasByPg& replicas, ShardSetsByPg& shard_sets) {
+                         const ReplicasByPg& replicas_by_pg, const ShardSetsByPg& sets_by_pg) {
   const ClusterMap& map = *state.get_map();
   std::set<PgId> incomplete_pgs(summary.incomplete_pgs.begin(), summary.incomplete_pgs.end());
   for (const PoolInfo& pool : map.get_pools()) {
     if (!pool.coding) continue;
     const SlotPlacer placer(map, pool.failure_domain, pool.coding->profile);
     for (const PgId pg : list_pg_ids(pool)) {
-      state.set_slot_table(
-          pg, rebuild_slot_table(map, pool, shard_sets[pg], placer.compute_targets(pg)));
+      const std::vector<ReportedShardSet> sets = collect_reports(sets_by_pg, pg);
+      state.set_slot_table(pg, rebuild_slot_table(map, pool, sets, placer.compute_targets(pg)));
       const Activation& activation = state.get_pg_records().find_record(pg)->writable;
       if (!survey.get_lost_node_ids().empty() && pool.phase != PoolPhase::Fencing &&
-          lacks_shards(pool.coding->profile, shard_sets[pg],
-                       count_locators(replicas[pg], activation))) {
+          lacks_shards(pool.coding->profile, sets,
+                       count_locators(pg, collect_reports(replicas_by_pg, pg), activation))) {
         incomplete_pgs.insert(pg);
       }
     }
@@ -428,11 +466,11 @@ Result<ClusterRecord> merge_access_keys(const RebuildOptions& options, const Sur
 Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor& survivor,
                                    const StoreSurvey& survey, uint64_t rebuild_number) {
   const Epoch epoch{rebuild_number * kEpochsPerRebuild};
-  ReplicasByPg replicas = group_replicas(survey);
-  ShardSetsByPg shard_sets = group_shard_sets(survey);
+  ReplicasByPg replicas_by_pg = group_replicas(survey);
+  const ShardSetsByPg shard_sets = group_shard_sets(survey);
   // Its shards prove that a pg exists.
-  for (const auto& [pg, sets] : shard_sets) replicas.try_emplace(pg);
-  Result<MapDelta> map = rebuild_map(options, survivor, survey, replicas, epoch);
+  for (const auto& [pg, sets] : shard_sets) replicas_by_pg.try_emplace(pg);
+  Result<MapDelta> map = rebuild_map(options, survivor, survey, replicas_by_pg, epoch);
   RECKON_RETURN_IF_ERROR(map);
   Result<StateChange> change = rebuild_admin_state(options, survivor, survey, std::move(*map));
   RECKON_RETURN_IF_ERROR(change);
@@ -456,9 +494,10 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
       summary.quarantine_node_ids = survey.get_quarantine_node_ids();
     }
     for (const PgId pg : list_pg_ids(pool)) {
-      auto [record, is_complete] = rebuild_pg_record(replicas[pg]);
-      if (auto lost = find_lost_activation(survivor, survey, pg, replicas[pg], record.writable,
-                                           shard_sets.contains(pg))) {
+      const std::vector<ReportedReplica> replicas = collect_reports(replicas_by_pg, pg);
+      auto [record, is_complete] = rebuild_pg_record(replicas);
+      if (auto lost = find_lost_activation(survivor, survey, pg, replicas, record.writable,
+                                           !collect_reports(shard_sets, pg).empty())) {
         // No seal quorum exists, so the pg refuses operations instead of serving older versions.
         record.writable = std::move(*lost);
         for (const Member& member : record.writable.members) {
@@ -468,9 +507,9 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
         is_complete = false;
       }
       if (state.get_map()->get_feature_level() < kRelease03FeatureLevel) {
-        summary.undecided_node_ids.merge(find_undecided_copies(replicas[pg], record));
+        summary.undecided_node_ids.merge(find_undecided_copies(replicas, record));
       }
-      if (!survey.get_lost_node_ids().empty() && has_version_without_intact_copy(replicas[pg])) {
+      if (!survey.get_lost_node_ids().empty() && has_version_without_intact_copy(replicas)) {
         is_complete = false;
       }
       if (record.holders.empty() && pool.phase != PoolPhase::Fencing &&
@@ -483,7 +522,7 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
       if (!is_complete && pool.phase != PoolPhase::Fencing) summary.incomplete_pgs.push_back(pg);
     }
   }
-  rebuild_slot_tables(state, summary, survey, replicas, shard_sets);
+  rebuild_slot_tables(state, summary, survey, replicas_by_pg, shard_sets);
   return RebuiltState{std::move(state), std::move(summary)};
 }
 

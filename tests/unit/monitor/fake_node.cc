@@ -17,8 +17,8 @@ FakeNode::FakeNode(SimulatedProcess& process, RegisterNodeRequest registration,
         responder.send_reply({registration_.node.id, boot_id_});
       });
   process.get_messenger().register_handler<PersistCommitStampRequest>(
-      {Role::Monitor}, [](PersistCommitStampRequest /*request*/, const auto& responder) {
-        responder.send_reply({.is_admitted = true});
+      {Role::Monitor}, [this](PersistCommitStampRequest /*request*/, const auto& responder) {
+        responder.send_reply({.is_admitted = is_witness});
       });
   // Confirms every range that a pg record can list for this store.
   process.get_messenger().register_handler<SummarizeReplicasRequest>(

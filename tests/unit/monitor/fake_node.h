@@ -22,6 +22,8 @@ class FakeNode {
   // Sent with every heartbeat.
   NodeReport report;
   ClusterTime cluster_time;
+  // If false, the node persists no commit stamp.
+  bool is_witness = true;
   // If set, the node never changes monitors.
   std::optional<size_t> fixed_monitor_index;
 
