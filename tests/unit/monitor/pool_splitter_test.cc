@@ -65,7 +65,7 @@ TEST_F(Splitter, RefusesACountThatNoSplitsLeadTo) {
 }
 
 TEST_F(Splitter, GivesBothChildrenTheRecordAndTheSlotTable) {
-  activate_pg(7);
+  activate_pg();
   ASSERT_TRUE(call_leader(
       UpdatePoolRequest{.pool = kPg.pool, .coding = CodingChange{ErasureProfile{3, 3}}}));
   const auto read_table = [&](PgId pg) {
