@@ -14,6 +14,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [map-deltas](map-deltas.md) | Merge deltas from the epoch of each node's last change | Any epoch gets a delta; a rack's has 64 bytes |
 | [zones](zones.md) | One selector for replicas and shard slots, across zones | Rack placement is unchanged; the loss of a zone stalled 240 nodes for 2.5 s |
 | [domain-conversion](domain-conversion.md) | A pool changes its failure domain in 16 steps | Replicated pools convert online |
+| [replica-count](replica-count.md) | A pool changes its replica count by one, in 16 steps, and the swap names the count | Model-checked; the count is reported once every pg has its copies |
 | [pg-split](pg-split.md) | A store refuses a pg whose parent or child it has | Model-checked, not built; freezing the parents was neither sufficient nor necessary |
 
 ## Replication, peering and recovery

@@ -6,6 +6,7 @@
 #include "config/quantity.h"
 #include "erasure/profile.h"
 #include "map/pg_layout.h"
+#include "map/replica_count_change.h"
 #include "map/split_rules.h"
 #include "map/zone_rules.h"
 
@@ -35,6 +36,7 @@ struct SetArguments : AdminArguments {
   std::optional<std::string> failure_domain;
   std::optional<uint32_t> pg_count;
   std::optional<std::string> autoscaling;
+  std::optional<uint32_t> replica_count;
   bool ignores_capacity = false;
   CodingArguments coding;
 };
@@ -174,23 +176,30 @@ Result<PoolInfo> resolve_pool(AdminConnection& admin, const std::string& name) {
   return make_error(ErrorCode::PoolNotFound, "pool {:?} does not exist", name);
 }
 
-// A leader of release 0.4 would ignore the new domain, so this checks the feature level too.
+// A leader of release 0.4 would ignore a new domain or count, so this checks the feature level too.
 Result<void> check_conversion(AdminConnection& admin, const SetArguments& arguments, PoolInfo pool,
-                              FailureDomain domain) {
-  if (domain == pool.failure_domain) return {};
+                              const UpdatePoolRequest& request) {
+  const FailureDomain domain = request.failure_domain.value_or(pool.failure_domain);
+  const uint32_t replica_count = request.replica_count.value_or(get_target_replica_count(pool));
+  const bool adds_copies = domain != pool.failure_domain || replica_count > pool.replica_count;
+  if (!adds_copies && replica_count == get_target_replica_count(pool)) return {};
   const Result<NodeListing> listing = fetch_all_nodes(admin);
   RECKON_RETURN_IF_ERROR(listing);
   MapEditor editor(listing->map);
   RECKON_RETURN_IF_ERROR(change_failure_domain(editor, pool, domain));
+  RECKON_RETURN_IF_ERROR(set_target_replica_count(editor, pool, replica_count));
+  if (arguments.ignores_capacity || !adds_copies) return {};
   pool.conversion.reset();
+  pool.replica_change.reset();
+  pool.replica_count = replica_count;
   RECKON_RETURN_IF_ERROR(editor.update_pool(pool));
-  if (arguments.ignores_capacity) return {};
   return check_capacity_after_move(*listing, *editor.build_map());
 }
 
 Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments) {
   if (!arguments.protection && !arguments.quota && !arguments.failure_domain &&
-      !arguments.pg_count && !arguments.autoscaling && arguments.coding.is_empty()) {
+      !arguments.replica_count && !arguments.pg_count && !arguments.autoscaling &&
+      arguments.coding.is_empty()) {
     return make_error(ErrorCode::InvalidArgument,
                       "no setting to change; see `reckon pool set --help`");
   }
@@ -205,8 +214,9 @@ Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments)
   request.pool = current->id;
   if (arguments.failure_domain) {
     request.failure_domain = parse_failure_domain(*arguments.failure_domain);
-    RECKON_RETURN_IF_ERROR(check_conversion(admin, arguments, *current, *request.failure_domain));
   }
+  request.replica_count = arguments.replica_count;
+  RECKON_RETURN_IF_ERROR(check_conversion(admin, arguments, *current, request));
   request.pg_count = arguments.pg_count;
   if (arguments.autoscaling) request.is_autoscaled = arguments.autoscaling == "on";
   if (request.is_autoscaled == true ||
@@ -256,11 +266,14 @@ void add_set_command(Command pool) {
   set.add_option("--autoscale", arguments.autoscaling,
                  "Split the pgs as the pool's data, its load or the cluster grows")
       .set_choices({"on", "off"});
+  set.add_option("--replicas", arguments.replica_count,
+                 "Add or delete copies, in the background, until each object has this many")
+      .set_range(1, kMaxReplicaCount);
   add_failure_domain_option(
       set, arguments.failure_domain,
       "Move the replicas, in the background, until they are in distinct ones");
   set.add_flag("--ignore-capacity", arguments.ignores_capacity,
-               "Change the failure domain even if a node would become nearly full");
+               "Move or add replicas even if a node would become nearly full");
   add_coding_options(set, arguments.coding);
 }
 

@@ -95,7 +95,7 @@ Task<Result<void>> check_members(const MonitorContext& context, PoolInfo pool,
 
 Task<Result<void>> check_pool_empty(const MonitorContext& context, PoolInfo pool) {
   // The primaries answer first, because only they know that no write can still commit.
-  const size_t member_count = pool.phase == PoolPhase::Frozen ? pool.replica_count : 1;
+  const size_t member_count = pool.phase == PoolPhase::Frozen ? get_max_replica_count(pool) : 1;
   for (size_t member_index = 0; member_index < member_count; ++member_index) {
     RECKON_CO_RETURN_IF_ERROR(co_await check_members(context, pool, member_index));
   }

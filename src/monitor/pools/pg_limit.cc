@@ -59,7 +59,7 @@ uint64_t estimate_pgs_per_node(const ClusterMap& map, std::span<const PoolInfo> 
   }
   std::map<std::pair<FailureDomain, uint32_t>, double> pg_counts;
   for (const PoolInfo& pool : pools)
-    pg_counts[{pool.failure_domain, pool.replica_count}] += get_target_pg_count(pool);
+    pg_counts[{pool.failure_domain, get_max_replica_count(pool)}] += get_target_pg_count(pool);
 
   double total_count = 0;
   for (const auto& [placement, pg_count] : pg_counts) {

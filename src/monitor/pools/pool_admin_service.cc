@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "erasure/profile.h"
+#include "map/replica_count_change.h"
 #include "map/split_rules.h"
 #include "map/zone_rules.h"
 #include "monitor/pools/pg_limit.h"
@@ -65,7 +67,7 @@ Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
                                  set_coding(draft, requested, request.coding) && requested == *pool;
     if (!request.bucket && has_same_coding &&
         (request.pg_count == 0 || get_target_pg_count(*pool) == request.pg_count) &&
-        pool->replica_count == request.replica_count &&
+        get_target_replica_count(*pool) == request.replica_count &&
         (pool->failure_domain == request.failure_domain ||
          (selects_domain && pool->failure_domain == FailureDomain::Zone))) {
       return *pool;
@@ -104,6 +106,15 @@ Result<void> change_pg_count(MapEditor& map, PoolInfo& pool, const UpdatePoolReq
   return check_pg_limit(*map.build_map(), map.get_settings().pools, pool);
 }
 
+Result<void> change_replica_count(MapEditor& map, PoolInfo& pool, std::optional<uint32_t> count) {
+  if (!count) return {};
+  const bool adds_replicas = *count > get_max_replica_count(pool);
+  RECKON_RETURN_IF_ERROR(set_target_replica_count(map, pool, *count));
+  if (pool.coding) RECKON_RETURN_IF_ERROR(check_erasure_profile(pool.coding->profile, *count));
+  if (!adds_replicas) return {};
+  return check_pg_limit(*map.build_map(), map.get_settings().pools, pool);
+}
+
 Result<PoolInfo> update_pool(StateDraft& draft, const UpdatePoolRequest& request) {
   MapEditor map = draft.get_map();
   Result<PoolInfo> pool = map.get_pool(request.pool);
@@ -118,6 +129,7 @@ Result<PoolInfo> update_pool(StateDraft& draft, const UpdatePoolRequest& request
   if (request.failure_domain) {
     RECKON_RETURN_IF_ERROR(change_failure_domain(map, *pool, *request.failure_domain));
   }
+  RECKON_RETURN_IF_ERROR(change_replica_count(map, *pool, request.replica_count));
   RECKON_RETURN_IF_ERROR(set_coding(draft, *pool, request.coding));
   RECKON_RETURN_IF_ERROR(change_pg_count(map, *pool, request));
   RECKON_RETURN_IF_ERROR(map.update_pool(*pool));
@@ -159,10 +171,11 @@ Task<Result<PoolInfo>> PoolAdminService::handle_request(UpdatePoolRequest reques
   co_return co_await commit_pool_edit(
       changes_, request.origin,
       fmt::format(
-          "set pool {}{}{}{}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
+          "set pool {}{}{}{}{}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
           describe_setting("protected", request.is_protected),
           describe_setting("quota_bytes", request.quota_bytes),
           describe_setting("pg_count", request.pg_count),
+          describe_setting("replica_count", request.replica_count),
           describe_setting("autoscale", request.is_autoscaled),
           request.failure_domain
               ? fmt::format(" failure_domain={}", format_failure_domain(*request.failure_domain))

@@ -43,7 +43,7 @@ std::optional<SplitObstacle> find_split_obstacle(const ClusterMap& map, PgId pg,
                                                  const PgRecord& record,
                                                  const SlotTable* slot_table,
                                                  absl::FunctionRef<bool(NodeId)> is_full) {
-  const uint32_t replica_count = map.find_pool(pg.pool)->replica_count;
+  const uint32_t replica_count = get_replica_count(map, pg);
   const ReplicaSet members = compute_replica_set(map, pg);
   const PgAvailability availability = assess_availability(map, record, slot_table);
   if (availability.is_blocked || members.size() < replica_count) return SplitObstacle::Unavailable;

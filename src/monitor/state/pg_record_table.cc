@@ -68,6 +68,12 @@ void release_holders(PgRecord& record) {
   });
 }
 
+// The count decides whether the members have stored the tail, and whether they will take writes.
+bool is_staged_for_current_count(const ActivatePgRequest& request, const ClusterMap& map) {
+  return request.replica_count == 0 ? !map.find_pool(request.pg.pool)->replica_change
+                                    : request.replica_count == get_replica_count(map, request.pg);
+}
+
 }  // namespace
 
 Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_records,
@@ -128,6 +134,7 @@ bool PgRecordTable::can_activate_pg(const ActivatePgRequest& request, const Clus
   return record != nullptr && record->get_latest_activation().id == request.expected_activation &&
          request.activation.id > request.expected_activation &&
          record->purge_floor == request.expected_purge_floor &&
+         is_staged_for_current_count(request, map) &&
          request.activation.members == get_members(map, compute_replica_set(map, request.pg));
 }
 
@@ -135,7 +142,7 @@ void PgRecordTable::activate_pg(const ActivatePgRequest& request, const ClusterM
   if (!can_activate_pg(request, map)) return;
   PgRecord& record = get_record(request.pg);
   ++record.version;
-  if (!request.activation.is_writable(map.find_pool(request.pg.pool)->replica_count)) {
+  if (!request.activation.is_writable(get_replica_count(map, request.pg))) {
     record.read_only = request.activation;
   } else {
     end_writable_activation(record, request.activation.start_after);

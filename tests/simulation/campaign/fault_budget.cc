@@ -27,7 +27,9 @@ bool can_hold_slots(ErasureProfile profile,
 
 bool FaultBudget::reserve_damage(SimulatedNode& node) {
   const size_t damaged_count = damaged_stores_.size() + !damaged_stores_.contains(node.get_id());
-  if (damaged_count >= replica_count_) return false;
+  if (damaged_count >= std::min(replica_count_, changed_replica_count_.value_or(UINT32_MAX))) {
+    return false;
+  }
   // The next checkpoint may have begun before the damage.
   damaged_stores_[node.get_id()] = {&node.get_process(), count_checkpoints(node) + 2};
   has_damaged_store_ = true;
@@ -48,19 +50,40 @@ size_t FaultBudget::count_damaged_monitors() const {
   return std::ranges::count_if(cluster_.get_monitors(), &SimulatedMonitor::is_damaged);
 }
 
+std::vector<SimulatedNode*> FaultBudget::list_remaining_hosts(
+    const SimulatedNode* excluded_node) const {
+  std::set<std::pair<std::string, std::string>> labels;
+  std::vector<SimulatedNode*> hosts;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (&node != excluded_node && !removed_nodes_.contains(node.get_id()) &&
+        labels.emplace(node.get_options().rack, node.get_options().host).second) {
+      hosts.push_back(&node);
+    }
+  }
+  return hosts;
+}
+
+bool FaultBudget::begin_replica_change(uint32_t count) {
+  if (changed_replica_count_ || damaged_stores_.size() >= count ||
+      list_remaining_hosts(nullptr).size() < count) {
+    return false;
+  }
+  changed_replica_count_ = count;
+  return true;
+}
+
 bool FaultBudget::reserve_removal(const SimulatedNode& node) {
-  std::set<std::pair<std::string, std::string>> remaining_hosts;
+  const std::vector<SimulatedNode*> hosts = list_remaining_hosts(&node);
   const CreatePoolRequest& pool = cluster_.get_options().pool;
   std::map<std::string, size_t> host_counts_by_domain;
-  for (SimulatedNode& other : cluster_.get_nodes()) {
-    if (&other == &node || removed_nodes_.contains(other.get_id())) continue;
-    const NodeOptions& options = other.get_options();
+  for (SimulatedNode* const host : hosts) {
+    const NodeOptions& options = host->get_options();
     const std::string& domain = pool.failure_domain == FailureDomain::Zone   ? options.zone
                                 : pool.failure_domain == FailureDomain::Rack ? options.rack
                                                                              : options.host;
-    host_counts_by_domain[domain] += remaining_hosts.emplace(options.rack, options.host).second;
+    ++host_counts_by_domain[domain];
   }
-  if (remaining_hosts.size() < pool.replica_count) return false;
+  if (hosts.size() < std::max(pool.replica_count, changed_replica_count_.value_or(0))) return false;
   if (pool.coding && !can_hold_slots(*pool.coding->profile, host_counts_by_domain)) return false;
   return removed_nodes_.insert(node.get_id()).second;
 }

@@ -23,8 +23,12 @@ class FaultBudget {
   // Returns whether the damaged monitors are a minority of `count`, which then applies.
   bool set_monitor_count(size_t count);
 
-  // Limits the damaged stores by `count`, the lowest replica count of any pool.
+  // Limits the damaged stores by `count`, the replica count of the temporary pool.
   void set_replica_count(uint32_t count) { replica_count_ = count; }
+  // Returns whether the damage and the removals so far allow the first pool to have `count`
+  // replicas. Both are then limited by it too, until end_replica_change().
+  [[nodiscard]] bool begin_replica_change(uint32_t count);
+  void end_replica_change() { changed_replica_count_.reset(); }
 
   void release_repaired_damage();
 
@@ -44,12 +48,15 @@ class FaultBudget {
   };
 
   size_t count_damaged_monitors() const;
+  // Returns one node of each host, omitting `excluded_node` and the removed ones.
+  std::vector<SimulatedNode*> list_remaining_hosts(const SimulatedNode* excluded_node) const;
   // Updates `damage.verified_pgs` too.
   bool is_repaired(SimulatedNode& node, StoreDamage& damage);
 
   SimulatedCluster& cluster_;
   size_t monitor_count_ = cluster_.get_options().monitor_count;
   uint32_t replica_count_ = cluster_.get_options().pool.replica_count;
+  std::optional<uint32_t> changed_replica_count_;
   std::map<NodeId, StoreDamage> damaged_stores_;
   bool has_damaged_store_ = false;
   std::set<NodeId> removed_nodes_;
