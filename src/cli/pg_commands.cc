@@ -39,7 +39,8 @@ Result<PgId> resolve_pg(const ClusterMap& map, std::string_view name) {
 Result<void> run_pg_reset(AdminConnection& admin, const PgResetArguments& arguments) {
   if (!arguments.accepts_data_loss) {
     return make_error(ErrorCode::InvalidArgument,
-                      "a reset gives up every object of the pg; pass --accept-data-loss");
+                      "a reset gives up every object of the pg, and erases the shards of those "
+                      "that are erasure-coded; pass --accept-data-loss");
   }
   const Result<NodeListing> listing = fetch_all_nodes(admin);
   RECKON_RETURN_IF_ERROR(listing);
@@ -64,7 +65,8 @@ void add_pg_commands(Command root) {
   reset.add_option("POOL.PG", arguments.pg_names, "A pool's id or name, and the pg's number")
       .set_required();
   reset.add_flag("--accept-data-loss", arguments.accepts_data_loss,
-                 "Confirm that the objects are given up; the lost disks can then never rejoin");
+                 "Confirm that the objects are given up, and their shards erased; the lost disks "
+                 "can then never rejoin");
 }
 
 }  // namespace reckon

@@ -1,5 +1,7 @@
 #include "cli/pool_usage.h"
 
+#include <ranges>
+
 #include "map/placement.h"
 #include "protocol/admin_messages.h"
 #include "protocol/scrub_messages.h"
@@ -17,7 +19,9 @@ uint64_t PoolUsage::compute_stored_bytes(const PoolInfo& pool) const {
 std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map) {
   const auto replies = admin.call_up_nodes(map, ListReplicaUsageRequest{});
   std::map<PgId, ReplicaUsage> best_replicas;
-  std::map<PgId, ReplicaUsage> coding_reports;
+  // A primary that measures a former member's history reports no `coded_bytes`.
+  std::map<PgId, ReplicaUsage> best_coded_replicas;
+  std::map<PgId, uint64_t> pending_encode_bytes;
   std::set<PgId> complete_pgs;
   std::map<PgId, Sequence> watermarks;
   for (const auto& [node_id, reply] : replies) {
@@ -26,15 +30,17 @@ std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const Clust
       if (!replica.may_be_incomplete) complete_pgs.insert(pg);
       watermarks[pg] = std::max(watermarks[pg], replica.committed);
       if (replica.claimed_count > best_replicas[pg].claimed_count) best_replicas[pg] = replica;
-      if (replica.coded_bytes + replica.pending_encode_bytes > 0) coding_reports[pg] = replica;
+      pending_encode_bytes[pg] = std::max(pending_encode_bytes[pg], replica.pending_encode_bytes);
+      if ((replica.coded_bytes > 0 || !replica.may_be_incomplete) &&
+          replica.claimed_count > best_coded_replicas[pg].claimed_count) {
+        best_coded_replicas[pg] = replica;
+      }
     }
   }
 
   const auto has_answered = [&](NodeId node_id) { return replies.at(node_id).has_value(); };
-  const bool has_silent_node = std::ranges::any_of(map.get_nodes(), [&](const NodeInfo& node) {
-    return !replies.contains(node.id) || !has_answered(node.id);
-  });
-  // The holders of a blocked pg may be up on other disks.
+  const bool has_silent_node = !std::ranges::all_of(std::views::keys(replies), has_answered);
+  // A pg that needs a node that is down, or a former disk of one, is blocked.
   const Result<ClusterStatus> status = admin.call_leader(GetStatusRequest{});
   const bool may_lack_holder =
       has_silent_node || !status || status->pgs.get_count(PgState::Blocked) > 0;
@@ -48,10 +54,17 @@ std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const Clust
         usage_by_pool.erase(pool.id);
         break;
       }
-      usage_by_pool[pool.id].objects += best_replicas[pg].usage;
-      usage_by_pool[pool.id].upload_bytes += best_replicas[pg].upload_bytes;
-      usage_by_pool[pool.id].coded_bytes += coding_reports[pg].coded_bytes;
-      usage_by_pool[pool.id].pending_encode_bytes += coding_reports[pg].pending_encode_bytes;
+      const ReplicaUsage& replica = best_replicas[pg];
+      const uint64_t content_bytes = replica.usage.size_bytes + replica.upload_bytes;
+      const uint64_t coded_bytes = std::min(best_coded_replicas[pg].coded_bytes, content_bytes);
+      PoolUsage& usage = usage_by_pool[pool.id];
+      usage.objects += replica.usage;
+      usage.upload_bytes += replica.upload_bytes;
+      usage.coded_bytes += coded_bytes;
+      // Only an active primary knows that nothing is left to encode.
+      usage.pending_encode_bytes += pool.coding && !complete_pgs.contains(pg)
+                                        ? content_bytes - coded_bytes
+                                        : pending_encode_bytes[pg];
     }
   }
   return usage_by_pool;

@@ -10,7 +10,6 @@ import time
 import pytest
 
 from harness.coded_cluster import CodedCluster, CodedFaultInjector
-from harness.known_bugs import check_promise, mark_known_bug
 from harness.load import Load
 from harness.processes import wait_until
 
@@ -134,7 +133,6 @@ def test_remounted_disks_end_the_report_of_a_loss(start_cluster):
     assert {key: cluster.get_object(key) for key in objects} == objects
 
 
-@mark_known_bug("OPS-80")
 def test_node_lost_counts_no_garbage_of_old_disks(start_cluster):
     cluster = start_cluster("--racks=7", node_count=7)
     create_coded_pool(cluster, pg_count=1)
@@ -152,12 +150,11 @@ def test_node_lost_counts_no_garbage_of_old_disks(start_cluster):
     cluster.wait_until_joined(running_nodes)
     cluster.wait_for_status(lambda status: status["nodes"]["up"] == 6, "six nodes to be up")
     result = cluster.run_cli("node", "lost", members[0].id, expected_exit_code=None)
-    with check_promise():
-        assert b"--accept-data-loss" in result.stderr
+    assert b"--accept-data-loss" in result.stderr
 
 
-def test_outdated_slot_table_deletes_no_shard(start_cluster):
-    cluster = start_cluster("--racks=12", node_count=12)
+def restore_outdated_slot_table(cluster):
+    """Returns the objects, and the four nodes whose shard sets the monitors then do not list."""
     create_coded_pool(cluster, pg_count=1)
     objects = put_coded_objects(cluster, 4)
     members = cluster.locate_replicas("clip-0")
@@ -177,9 +174,23 @@ def test_outdated_slot_table_deletes_no_shard(start_cluster):
     cluster.wait_until_joined(cluster.monitors)
     cluster.start_daemons(cluster.nodes)
     cluster.wait_until_joined(cluster.nodes)
+    return objects, new_holders
+
+
+def test_outdated_slot_table_is_repaired_from_the_unlisted_holders(start_cluster):
+    cluster = start_cluster("--racks=12", "--set=node.decoded_cache_size=0B", node_count=12)
+    objects, new_holders = restore_outdated_slot_table(cluster)
+    wait_until(lambda: count_shards(cluster, new_holders) == 0, "the release of the unlisted sets")
+    assert {key: cluster.get_object(key) for key in objects} == objects
+    assert cluster.wait_until_healthy()["pgs"]["min_spare_shard_count"] == 3
+    wait_for_all_shards(cluster, objects)
+
+
+def test_outdated_slot_table_deletes_no_shard(start_cluster):
+    cluster = start_cluster("--racks=12", node_count=12)
+    objects, _ = restore_outdated_slot_table(cluster)
     # A node reads its tables in its first second, and asks again after 1, 2 and 4 s.
     time.sleep(10)
-    assert count_shards(cluster, new_holders) == len(new_holders) * len(objects)
 
     cluster.kill_daemons(cluster.daemons)
     cluster.wipe_directories(cluster.monitors[1:])
@@ -191,3 +202,46 @@ def test_outdated_slot_table_deletes_no_shard(start_cluster):
     for key, content in objects.items():
         assert cluster.get_object(key) == content
     wait_for_all_shards(cluster, objects)
+
+
+def test_reset_reopens_a_coded_pg_and_erases_only_its_shards(start_cluster):
+    cluster = start_cluster("--racks=11", "--set=node.decoded_cache_size=0B", node_count=11)
+    create_coded_pool(cluster, pg_count=2)
+    objects = put_coded_objects(cluster, 12)
+    pgs = {key: cluster.query_json("locate", f"default/{key}")["pg"] for key in objects}
+    lost_pg = pgs["clip-0"]
+    members = cluster.locate_replicas("clip-0")
+    other_nodes = [node for node in cluster.nodes if node not in members]
+    cluster.kill_daemons(members)
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 8, "three nodes to be down")
+    cluster.run_cli("node", "lost", *(node.id for node in members), "--accept-data-loss")
+    cluster.run_cli("pg", "reset", lost_pg, "--accept-data-loss")
+
+    objects = {key: content for key, content in objects.items() if pgs[key] != lost_pg}
+    assert objects
+    objects["clip-0"] = os.urandom(300_000)
+    cluster.put_object("clip-0", objects["clip-0"])
+    listing = cluster.query_json("list", "default")["objects"]
+    assert [entry["key"] for entry in listing] == sorted(objects)
+
+    def has_only_live_shards():
+        # A survey makes the primaries list their slots before the periodic check.
+        cluster.run_cli("node", "ok-to-stop", *(node.id for node in other_nodes),
+                        expected_exit_code=None)
+        return count_shards(cluster, other_nodes) == SLOT_COUNT * len(objects)
+
+    wait_until(has_only_live_shards, "the erasure of the old shards")
+    cluster.wait_for_status(lambda status: status["pgs"]["min_spare_shard_count"] == 3,
+                            "every slot to be verified")
+    assert {key: cluster.get_object(key) for key in objects} == objects
+
+
+def test_pool_list_has_sizes_while_pgs_peer_without_a_node(start_cluster):
+    cluster = start_cluster("--racks=8", node_count=8)
+    create_coded_pool(cluster, pg_count=512)
+    coded_bytes = sum(map(len, put_coded_objects(cluster, 30).values()))
+    cluster.kill_daemons(cluster.nodes[:1])
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 7, "a node to be down")
+    for _ in range(20):
+        [pool] = cluster.query_json("pool", "list")
+        assert (pool["size_bytes"], pool["coded_bytes"]) == (coded_bytes, coded_bytes)

@@ -23,17 +23,22 @@ bool has_intact_log(const PgRecord& record, const ReplicaSummary& replica) {
          replica.list_intact_ranges().get_missing({record.writable.start_after, end}).is_empty();
 }
 
-void record_locators(CopySurvey& survey, StoreId store_id, const ReplicaSummary& replica) {
+void record_locators(CopySurvey& survey, Member holder, const ReplicaSummary& replica) {
   const Activation& activation = survey.records.at(replica.pg).writable;
   const SurveyedLocators locators{replica.locator_digest,
-                                  activation.find_member(store_id) != nullptr &&
+                                  activation.find_member(holder.store_id) != nullptr &&
                                       replica.has_whole_log(activation.id) &&
                                       replica.claims.get_prefix_end() >= activation.start_after};
   const auto get_rank = [](const SurveyedLocators& entry) {
     return std::pair(entry.has_whole_history, entry.digest.version_count);
   };
   SurveyedLocators& best = survey.locators[replica.pg];
-  if (get_rank(locators) > get_rank(best)) best = locators;
+  if (get_rank(locators) > get_rank(best)) {
+    best.digest = locators.digest;
+    best.has_whole_history = locators.has_whole_history;
+    if (best.has_whole_history) best.replicas = {holder};
+  }
+  if (!best.has_whole_history && locators.digest.version_count > 0) best.replicas.push_back(holder);
 }
 
 // Reduces the holder on node `id` in each of `pgs` to what it confirms. Returns whether that is
@@ -53,7 +58,9 @@ Task<bool> verify_holder(const MonitorContext& context, CopySurvey& survey, Node
     for (const ReplicaSummary& replica : reply->replicas) {
       if (!unverified_pgs.contains(replica.pg)) continue;
       PgRecord& record = survey.records.at(replica.pg);
-      if (survey.slot_tables.contains(replica.pg)) record_locators(survey, node.store_id, replica);
+      if (survey.slot_tables.contains(replica.pg)) {
+        record_locators(survey, {id, node.store_id}, replica);
+      }
       if (record.writable.find_member(node.store_id) && !has_intact_log(record, replica)) continue;
       unverified_pgs.erase(replica.pg);
       RangeSet& ranges =

@@ -1,7 +1,10 @@
 #include "monitor/admin/slot_survey.h"
 
+#include <ranges>
+
 #include "monitor/node_caller.h"
 #include "protocol/replica_messages.h"
+#include "protocol/shard_audit_messages.h"
 #include "runtime/task_window.h"
 
 namespace reckon {
@@ -9,6 +12,8 @@ namespace {
 
 // Bounds the time for which one request holds the loop of the node or of the leader.
 constexpr size_t kSlotSurveyPageSize = 512;
+// For a scan of one pg's index and a listing of its shard sets.
+constexpr Duration kSetComparisonTimeout = 10s;
 
 using PgsByNode = std::map<NodeId, std::vector<PgId>>;
 
@@ -51,15 +56,37 @@ PgsByNode group_pgs_by_primary(const CopySurvey& survey) {
   return pgs_by_primary;
 }
 
-// Uncollected shards make the digests differ. The count is then weaker evidence, so it only
-// confirms what the table says.
-bool has_every_shard(const Slot& slot, const ShardSetSummary& set,
-                     const SurveyedLocators& surveyed) {
+enum class ShardEvidence : uint8_t { Incomplete, Complete, NeedsComparison };
+
+ShardEvidence assess_shard_set(const Slot& slot, const ShardSetSummary& set,
+                               const SurveyedLocators& surveyed) {
+  using enum ShardEvidence;
   const VersionDigest locators = surveyed.digest;
-  if (surveyed.has_whole_history && locators.version_count == 0) return true;
-  return set.store_id == slot.holders.front().store_id && set.corrupt_count == 0 &&
-         ((surveyed.has_whole_history && set.digest == locators) ||
-          (slot.is_complete && set.digest.version_count >= locators.version_count));
+  if (surveyed.has_whole_history && locators.version_count == 0) return Complete;
+  if (set.store_id != slot.holders.front().store_id || set.corrupt_count > 0) return Incomplete;
+  if (surveyed.has_whole_history && set.digest == locators) return Complete;
+  // Uncollected shards make the digests differ, and so does an old disk.
+  const bool has_enough_shards = set.digest.version_count >= locators.version_count;
+  return slot.is_complete && has_enough_shards ? NeedsComparison : Incomplete;
+}
+
+// Marks the slots of `requests` that the node does not confirm as incomplete.
+Task<void> compare_on_node(const MonitorContext& context, CopySurvey& survey, NodeId id,
+                           std::vector<CompareShardSetsRequest> requests) {
+  const Destination node{id, survey.map->find_node(id)->address};
+  bool has_failed = false;
+  for (const CompareShardSetsRequest& request : requests) {
+    CompareShardSetsRequest::Reply slots;
+    if (!has_failed) {
+      auto reply =
+          co_await call_node(context, node, request, {kSetComparisonTimeout, Channel::Control});
+      has_failed = !reply;
+      if (reply) slots = std::move(*reply);
+    }
+    for (const SlotIndex slot : std::views::keys(request.holders)) {
+      survey.slot_tables.at(request.pg).slots[slot].is_complete &= slots.contains(slot);
+    }
+  }
 }
 
 }  // namespace
@@ -81,17 +108,41 @@ Task<void> survey_slots(const MonitorContext& context, CopySurvey& survey) {
       co_await query_nodes<SummarizeShardSetsRequest>(context, map, std::move(sets_by_holder));
 
   size_t visited_count = 0;
+  std::map<NodeId, std::vector<CompareShardSetsRequest>> comparisons;
   for (auto& [pg, table] : survey.slot_tables) {
     if (++visited_count % kSlotSurveyPageSize == 0) co_await sleep_for(context.scheduler, 1us);
     const SlotSurvey& primary = surveys[pg];
+    std::map<SlotIndex, SlotHolder> holders;
+    bool needs_comparison = false;
     for (size_t index = 0; index < table.slots.size(); ++index) {
       Slot& slot = table.slots[index];
       if (const auto set = sets.find(pg.get_shard_set(index)); set != sets.end()) {
-        slot.is_complete = has_every_shard(slot, set->second, survey.locators.at(pg));
+        const ShardEvidence evidence = assess_shard_set(slot, set->second, survey.locators.at(pg));
+        slot.is_complete = evidence != ShardEvidence::Incomplete;
+        needs_comparison |= evidence == ShardEvidence::NeedsComparison;
+        // Any holder can show that the shards of a locator have not been collected.
+        holders[static_cast<SlotIndex>(index)] = slot.holders.front();
       } else {
         slot.is_complete &=
             primary.table_version == table.version && primary.intact_slots.contains(index);
       }
+    }
+    if (!needs_comparison) continue;
+    const SurveyedLocators& locators = survey.locators.at(pg);
+    for (const Member& replica : locators.replicas) {
+      comparisons[replica.node_id].push_back(
+          {pg, replica.store_id, holders, locators.has_whole_history});
+    }
+  }
+  TaskWindow calls(comparisons.size());
+  for (auto& [id, requests] : comparisons) {
+    co_await calls.start_task(compare_on_node(context, survey, id, std::move(requests)));
+  }
+  co_await calls.wait_until_idle();
+
+  for (const SlotTable& table : std::views::values(survey.slot_tables)) {
+    if (++visited_count % kSlotSurveyPageSize == 0) co_await sleep_for(context.scheduler, 1us);
+    for (const Slot& slot : table.slots) {
       const auto [node_id, store_id] = slot.holders.front();
       if (!is_store_up(map, node_id, store_id)) continue;
       (slot.is_complete ? survey.asked_nodes : survey.unverified_nodes).insert(node_id);

@@ -7,7 +7,8 @@ namespace reckon {
 // Leaves complete only the slots of `survey.slot_tables` that the primary has found intact.
 //
 // A primary that is not active, or lacks the history, finds none. That may last until a node is
-// declared lost, so the holders of such a pg are compared with `survey.locators` instead.
+// declared lost, so the holders of such a pg are compared with `survey.locators` instead: by
+// their digests, or by their listings if those differ.
 Task<void> survey_slots(const MonitorContext& context, CopySurvey& survey);
 
 }  // namespace reckon

@@ -12,10 +12,6 @@ constexpr Sequence kResetSequenceJump = Sequence{1} << 28;
 }  // namespace
 
 Result<void> check_can_reset_pg(const ClusterMap& map, PgId pg, const PgRecord& record) {
-  if (map.find_pool(pg.pool)->coding) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "pg {} is in an erasure-coded pool, whose pgs cannot be reset", pg);
-  }
   if (record.holders.empty()) {
     return make_error(ErrorCode::Unsafe, "pg {} is not lost: it has no data to give up", pg);
   }

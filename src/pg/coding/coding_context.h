@@ -16,6 +16,8 @@ struct CodingContext {
   ActivationId activation;
   // Null until it has been read in `activation`. During a job, only update_table() replaces it.
   SlotTablePointer table;
+  // By slot, the stores that have sent a StrayShardSetNotice while a record was undecodable.
+  std::map<SlotIndex, std::vector<SlotHolder>> stray_holders;
 
   // Returns null once `activation` has ended.
   ActiveMember* find_member() const { return find_writable_member(host, pg, activation); }

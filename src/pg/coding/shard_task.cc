@@ -110,6 +110,16 @@ void ShardTask::record_damage() {
   intact_slots_.reset();
 }
 
+void ShardTask::add_stray_holder(SlotIndex slot, SlotHolder holder) {
+  const auto records = context_.node.undecodable_records.find(context_.pg);
+  if (records == context_.node.undecodable_records.end() || records->second.empty()) return;
+  if (!context_.table || slot >= context_.get_slot_count()) return;
+  std::vector<SlotHolder>& holders = context_.stray_holders[slot];
+  if (std::ranges::count(holders, holder) > 0) return;
+  holders.push_back(holder);
+  schedule_check(~SlotSet());
+}
+
 std::optional<SlotSurvey> ShardTask::survey_slots() {
   if (context_.find_member() == nullptr || !context_.table) return std::nullopt;
   follow_holders();
@@ -213,6 +223,7 @@ Task<void> ShardTask::check_slots(IrreparableShards irreparable_shards) {
   if (comparison.intact_slots.count() >= context_.table->profile.data_count) {
     context_.node.undecodable_records.erase(context_.pg);
   }
+  if (context_.node.undecodable_records[context_.pg].empty()) context_.stray_holders.clear();
 
   const bool is_listing_due = get_time() >= surplus_listing_time_;
   SlotSet listed_slots = comparison.differing_slots;

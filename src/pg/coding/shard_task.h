@@ -28,6 +28,8 @@ class ShardTask {
 
   // Compares the slots soon, because a holder or a reader has found a shard missing or corrupt.
   void record_damage();
+  // Lets the next repair read `slot` from `holder` too, if a record is undecodable.
+  void add_stray_holder(SlotIndex slot, SlotHolder holder);
   // Returns nothing unless this node is the active primary.
   std::optional<SlotSurvey> survey_slots();
 

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "pg/coding/shard_set_comparison.h"
+
 namespace reckon {
 namespace {
 
@@ -22,6 +24,20 @@ ShardTaskTable::ShardTaskTable(PgHost& host)
       {Role::Monitor, Role::Node},
       [this](const SurveySlotsRequest& request, const auto& responder) {
         responder.send_reply(survey_slots(request));
+      });
+  context_.messenger.register_handler<StrayShardSetNotice>(
+      {Role::Node}, [this](const StrayShardSetNotice& notice) {
+        if (const auto task = tasks_.find(notice.pg); task != tasks_.end()) {
+          task->second.add_stray_holder(notice.slot, notice.holder);
+        }
+      });
+  context_.messenger.register_handler<CompareShardSetsRequest>(
+      {Role::Monitor}, [this](CompareShardSetsRequest request, auto responder) {
+        comparisons_.spawn(forward_result(
+            compare_shard_sets(context_, host_.get_shard_client(), std::move(request)),
+            [responder = std::move(responder)](const auto& reply) {
+              responder.send_result(reply);
+            }));
       });
   maintenance_task_.spawn(run_maintenance());
 }

@@ -167,6 +167,15 @@ Task<Result<void>> SlotRepairer::restore_shards(StoredObject record, SlotSet slo
   for (const SlotIndex slot : list_slot_indexes(slots)) {
     sources->slots[slot].holders.erase(sources->slots[slot].holders.begin());
   }
+  for (const auto& [slot, holders] : context_.stray_holders) {
+    for (const SlotHolder& holder : holders) {
+      // An absent store would make every irreparable shard seem only unreachable.
+      if (!is_store_up(*context_.node.map, holder.node_id, holder.store_id)) continue;
+      sources->slots[slot].holders.push_back(holder);
+      // A store that has served a request with a table version drops its set without a survey.
+      sources->version = 0;
+    }
+  }
   const CodedRecord coded{context_.pg, sources, ShardId::from_locator(record.info), *locator};
   record_lost_holders();
   const Result<ShardDecoder> decoder = co_await context_.holders.fetch_shards(coded, slots);

@@ -54,9 +54,12 @@ class ShardClient::Fetch {
     std::vector<ShardSource> sources;
     const SlotTable& table = *record_.table;
     // With more overdue holders than parity, the cause is general load, and asking all adds to it.
-    const bool avoids_overdue_holders = std::ranges::count_if(table.slots, [&](const Slot& slot) {
-                                          return client_.was_overdue(slot.holders.front().node_id);
-                                        }) <= table.profile.parity_count;
+    // A repair passes a table without the holders that lack the shard, so a slot may have none.
+    const auto has_overdue_holder = [&](const Slot& slot) {
+      return !slot.holders.empty() && client_.was_overdue(slot.holders.front().node_id);
+    };
+    const bool avoids_overdue_holders =
+        std::ranges::count_if(table.slots, has_overdue_holder) <= table.profile.parity_count;
     const auto slot_count = static_cast<SlotIndex>(table.slots.size());
     for (SlotIndex slot = 0; slot < slot_count; ++slot) {
       const std::vector<SlotHolder>& holders = table.slots[slot].holders;

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "map/placement.h"
+#include "protocol/shard_audit_messages.h"
 
 namespace reckon {
 namespace {
@@ -202,6 +203,12 @@ Task<bool> SlotTableFollower::drop_surveyed_sets(NodeId primary, std::map<PgId, 
     const bool is_intact = survey != surveys->end() &&
                            survey->second.table_version == table.version &&
                            survey->second.intact_slots.contains(set.get_shard_slot());
+    if (!is_intact) {
+      const StrayShardSetNotice notice{set.get_replica_pg(),
+                                       static_cast<SlotIndex>(set.get_shard_slot()),
+                                       {context_.self.node_id, context_.self.store_id}};
+      context_.messenger.send_notice(context_.get_destination(primary), notice);
+    }
     has_dropped_all &= is_intact && service_.drop_released_set(set, table);
   }
   co_return has_dropped_all;

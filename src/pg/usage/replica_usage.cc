@@ -15,7 +15,6 @@ void add_coding_usage(const ActivationContext& active, const PgContents& content
                       ReplicaUsage& usage) {
   const PoolInfo* const pool = active.node.map->find_pool(active.get_pg().pool);
   if (!active.is_primary() || pool == nullptr || !pool->coding) return;
-  usage.coded_bytes = contents.coded_bytes;
   if (active.encoded_through >= active.get_committed()) return;
   const uint64_t content_bytes = contents.usage.size_bytes + contents.upload_bytes;
   usage.pending_encode_bytes = content_bytes - std::min(content_bytes, contents.coded_bytes);
@@ -56,6 +55,7 @@ Task<ListReplicaUsageRequest::Reply> list_replica_usage(PgContext& context, PgTa
         state ? state->get_membership().get_active_member() : nullptr;
     replicas[pg] = {replica.claims.count_sequences(), contents.usage, contents.upload_bytes,
                     !member || !member->get_context().has_whole_history(), replica.committed};
+    replicas[pg].coded_bytes = contents.coded_bytes;
     if (member != nullptr) add_coding_usage(member->get_context(), contents, replicas[pg]);
     if (member != nullptr && needs_usage_meter(member->get_context())) {
       moving_views.push_back(member->get_context().get_view());

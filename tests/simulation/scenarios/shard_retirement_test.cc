@@ -51,6 +51,36 @@ TEST_F(ShardRetirement, HolderWithoutItsShardDoesNotCount) {
   EXPECT_EQ(read_value(a, "key"), kValue);
 }
 
+TEST_F(ShardRetirement, HoldersWithUncollectedShardsCount) {
+  put_coded_value("key");
+  put_coded_value("key", kValue + " later");
+  block_peering();
+  const Result<Epoch> epoch = declare_nodes_lost();
+  ASSERT_TRUE(epoch) << epoch.error().message;
+  EXPECT_GT(count_events("pg_shard_sets_compared"), 0);
+  wait_for_activation({b, c, d});
+  EXPECT_EQ(read_value(b, "key"), kValue + " later");
+  wipe_nodes({a, outer_holder});
+  start_nodes({a, outer_holder});
+}
+
+// OPS-80.
+TEST_F(ShardRetirement, UncollectedShardDoesNotCountForAMissingOne) {
+  put_coded_value("key");
+  const ShardId id = put_coded_value("key", kValue + " later");
+  block_peering();
+  bool has_kept_shard = false;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    if (!get_holder(slot).is_running() || !std::exchange(has_kept_shard, true)) continue;
+    destroy_shard(slot, id);
+    ASSERT_EQ(get_shards(get_holder(slot), slot).digest.version_count, 1);
+  }
+  EXPECT_TRUE(has_error_code(declare_nodes_lost(), ErrorCode::Unsafe));
+  start_nodes({a, outer_holder});
+  wait_for_activation({a, b, c});
+  EXPECT_EQ(read_value(a, "key"), kValue + " later");
+}
+
 // REC-61.
 TEST_F(ShardRetirement, RebuildIgnoresTheDeletedLocatorsOfARecoveringMember) {
   const std::vector<std::string> deleted_keys{"1", "2", "3", "4", "5"};
