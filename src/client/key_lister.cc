@@ -36,6 +36,7 @@ class PageBuilder {
     while (!cursors_.empty()) {
       if (schedule_.has_expired()) co_return tl::unexpected(schedule_.make_timeout_error(error_));
       error_.reset();
+      follow_splits();
       for (Request& request : send_requests()) {
         Result<ListResult> result = co_await request.result;
         if (result) {
@@ -81,6 +82,28 @@ class PageBuilder {
     Cursor cursor;
     Future<Result<ListResult>> result;
   };
+
+  // Replaces each pg that the map lacks by those that have its keys, at the same position. After a
+  // monitor cold start that may be its parent, whose keys are then merged twice.
+  void follow_splits() {
+    const PoolInfo* const pool = session_.get_map().find_pool(pool_);
+    if (pool == nullptr) return;
+    const auto is_in_map = [&](uint32_t index) { return has_pg(*pool, {pool_, index}); };
+    for (Cursor& cursor : cursors_) {
+      if (std::ranges::all_of(cursor.pg_indexes, is_in_map)) continue;
+      RECKON_COUNT_EVENT("client_list_cursor_split");
+      std::set<uint32_t> pg_indexes;
+      for (const uint32_t index : cursor.pg_indexes) {
+        for (const PgId pg : list_overlapping_pgs(*pool, {pool_, index})) {
+          if (!query_.key_hash || pg == get_pg(*pool, *query_.key_hash)) {
+            pg_indexes.insert(pg.index);
+          }
+        }
+      }
+      cursor.pg_indexes.assign(pg_indexes.begin(), pg_indexes.end());
+      if (!query_.key_hash) pg_count_ = get_pg_count(*pool);
+    }
+  }
 
   std::vector<Request> send_requests() {
     std::vector<Request> requests;
@@ -227,6 +250,8 @@ class PageBuilder {
     }
     if (std::erase_if(cursors_, is_slow) == 0) return;
     std::ranges::sort(merged.pg_indexes);
+    merged.pg_indexes.erase(std::ranges::unique(merged.pg_indexes).begin(),
+                            merged.pg_indexes.end());
     cursors_.push_back(std::move(merged));
   }
 
@@ -286,6 +311,8 @@ Task<Result<std::vector<KeyEntry>>> list_keys(RequestRouter& router, KeyQuery qu
       pg_indexes.push_back(get_pg(*pool, *query.key_hash).index);
     } else {
       for (const PgId pg : list_pg_ids(*pool)) pg_indexes.push_back(pg.index);
+      // During a doubling, the order of the ids is not that of the hashes.
+      std::ranges::sort(pg_indexes);
     }
     PageBuilder builder(router, query, schedule, pool->id);
     Result<std::vector<KeyEntry>> page = co_await builder.build_page(std::move(pg_indexes));

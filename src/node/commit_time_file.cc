@@ -3,6 +3,7 @@
 #include "common/checksummed_record.h"
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "pg/context/layout_check.h"
 #include "runtime/background.h"
 #include "runtime/file_salvage.h"
 
@@ -67,6 +68,7 @@ void CommitTimeFile::start_saving(PgContext& context) {
 }
 
 bool CommitTimeFile::record_watermarks(const PgContext& context) {
+  if (context.map) inherit_split_values(*context.map, histories_);
   std::map<PgId, PgHistory> previous_histories = std::exchange(histories_, {});
   bool has_changed = false;
   for (const PgId pg : context.store.list_pgs()) {

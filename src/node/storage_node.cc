@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "pg/context/layout_check.h"
 #include "protocol/latency_limit.h"
 #include "runtime/undecided_key.h"
 
@@ -329,6 +330,11 @@ Task<void> StorageNode::wait_until_replaced(PgId pg) {
   while (true) {
     const Result<PgRecord> record = co_await read_pg_record({pg});
     if (has_error_code(record, ErrorCode::PoolNotFound)) co_return;
+    if (const MapPointer map = get_map(); is_outside_layout(*map, pg)) {
+      const std::vector<PgId> pgs = list_overlapping_pgs(*map->find_pool(pg.pool), pg);
+      for (const PgId successor : pgs) co_await wait_until_replaced(successor);
+      co_return;
+    }
     if (record && std::ranges::count(record->get_latest_activation().members, get_member()) == 0) {
       co_return;
     }

@@ -13,7 +13,9 @@ Task<SlotComparison> verify_slots(CodingContext& context, ShardCollector& collec
   // The digest and the extra shards are of one watermark. Until this job ends, the locators can
   // only become fewer, and no shard of one of them is erased.
   collector.add_replaced_locators();
-  const VersionDigest digest = context.node.store.get_contents(context.pg).locator_digest;
+  const PgContents pg_contents = context.node.store.get_contents(context.pg);
+  if (pg_contents.is_estimate) co_return comparison;
+  const VersionDigest digest = pg_contents.locator_digest;
   const DigestShardsRequest request{.excluded_ids = collector.list_extra_shards()};
   if (!request.is_valid()) co_return comparison;
 

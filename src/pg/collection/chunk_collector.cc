@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "map/pg_layout.h"
 #include "pg/collection/chunk_balance.h"
 #include "pg/context/version_age.h"
 #include "pg/holders/holder_client.h"
@@ -322,7 +323,6 @@ Task<void> ChunkCollector::delete_queued_uploads() {
 
 Task<bool> ChunkCollector::retain_for_reader(ClosedUpload upload) {
   ReaderLeases& leases = context_.reader_leases;
-  leases.release_bytes(upload.pg, upload.retained_bytes.value_or(0));
   if (upload.replaced_extent || upload.abandoned_extent || !upload.referenced_extents.empty() ||
       !leases.has_lease(upload.pg, upload.keys.upload_id)) {
     co_return false;
@@ -349,6 +349,11 @@ Task<void> ChunkCollector::delete_batch(std::vector<ClosedUpload> due_uploads) {
   std::vector<ClosedUpload> uploads;
   std::vector<PendingCheck> checks;
   for (ClosedUpload& upload : due_uploads) {
+    context_.reader_leases.release_bytes(upload.pg, upload.retained_bytes.value_or(0));
+    // The pg may have split during the grace period.
+    if (const PoolInfo* const pool = context_.map->find_pool(upload.pg.pool)) {
+      upload.pg = get_pg(*pool, upload.keys.key_hash);
+    }
     if (const bool is_retained = co_await retain_for_reader(upload); is_retained) continue;
     checks.push_back(co_await make_check(upload));
     uploads.push_back(std::move(upload));

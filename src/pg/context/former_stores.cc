@@ -62,19 +62,23 @@ bool are_former_shards_redundant(const SlotTable& table, const SlotSurvey& surve
 Task<void> wait_until_former_stores_are_redundant(const PgContext& context) {
   const MapPointer map = context.map;
   for (const PoolInfo& pool : map->get_pools()) {
-    for (uint32_t ordinal = 0; ordinal < get_pg_count(pool);) {
-      const PgId pg = get_pg_at(pool, ordinal);
+    // The pgs may split meanwhile, so the position is a key hash.
+    for (uint64_t key_hash = 0;;) {
+      const PoolInfo* const current_pool = context.map->find_pool(pool.id);
+      const PgId pg = get_pg(current_pool != nullptr ? *current_pool : pool, key_hash);
       const Result<PgRecord> record = co_await context.services.read_pg_record({pg});
       if (has_error_code(record, ErrorCode::PoolNotFound)) break;
       bool is_redundant =
           record && are_former_stores_redundant(*context.map, *record, context.self);
       if (is_redundant && pool.coding)
         is_redundant = co_await check_former_shards(context, pg, *record);
-      if (is_redundant) {
-        ++ordinal;
-      } else {
+      if (!is_redundant) {
         co_await sleep_for(context.scheduler, context.options.maintenance_interval);
+        continue;
       }
+      const HashRange range = get_hash_range(pool, pg);
+      if (range.last == UINT64_MAX) break;
+      key_hash = range.last + 1;
     }
   }
 }

@@ -37,6 +37,18 @@ double estimate_moved_replica_count(const ClusterMap& previous_map, const Cluste
   return replica_count * moved_weight / total_weight;
 }
 
+// Each split adds one pg, and two pgs peer.
+double count_new_children(const ClusterMap& previous_map, const ClusterMap& map) {
+  double count = 0;
+  for (const PoolInfo& pool : map.get_pools()) {
+    const PoolInfo* const previous_pool = previous_map.find_pool(pool.id);
+    if (previous_pool == nullptr) continue;
+    count +=
+        2 * std::max(0.0, static_cast<double>(get_pg_count(pool)) - get_pg_count(*previous_pool));
+  }
+  return count;
+}
+
 }  // namespace
 
 void PeeringPacer::advance_map(const MapPointer& map) {
@@ -45,7 +57,9 @@ void PeeringPacer::advance_map(const MapPointer& map) {
   const MonotonicTime now = scheduler_.get_time();
   backlog_ -= std::min<decltype(backlog_)>(
       backlog_, kEagerRateFactor * (now - std::exchange(backlog_time_, now)));
-  backlog_ += estimate_moved_replica_count(*previous_map, *map) * options_.idle_peering_interval;
+  backlog_ += (estimate_moved_replica_count(*previous_map, *map) +
+               count_new_children(*previous_map, *map)) *
+              options_.idle_peering_interval;
   allows_eager_peering_ = backlog_ <= kMaxEagerBacklog;
 }
 

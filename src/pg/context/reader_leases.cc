@@ -20,12 +20,12 @@ void ReaderLeases::renew_lease(PgId pg, std::string_view marker_key) {
   }
   const std::optional<UploadKeys> keys = UploadKeys::parse_key(marker_key);
   if (keys && (leases_.size() < kMaxReaderLeaseCount || has_lease(pg, keys->upload_id))) {
-    leases_[{pg, keys->upload_id}].expiry_time = now + kReaderLeaseDuration;
+    leases_[{pg.pool, keys->upload_id}].expiry_time = now + kReaderLeaseDuration;
   }
 }
 
 bool ReaderLeases::has_lease(PgId pg, UploadId upload_id) const {
-  const auto lease = leases_.find({pg, upload_id});
+  const auto lease = leases_.find({pg.pool, upload_id});
   return lease != leases_.end() && lease->second.expiry_time > scheduler_.get_time() &&
          !lease->second.is_revoked && !store_.get_usage().is_full;
 }
@@ -34,7 +34,7 @@ bool ReaderLeases::try_retain_bytes(PgId pg, UploadId upload_id, uint64_t size_b
   const StoreUsage usage = store_.get_usage();
   if (total_retained_bytes_ + size_bytes > usage.capacity_bytes / 100 * kMaxRetainedPercent) {
     RECKON_COUNT_EVENT("pg_reader_lease_exceeded_limit");
-    leases_[{pg, upload_id}].is_revoked = true;
+    leases_[{pg.pool, upload_id}].is_revoked = true;
     return false;
   }
   total_retained_bytes_ += size_bytes;

@@ -31,7 +31,8 @@ class ReaderLeases {
 
   const Scheduler& scheduler_;
   const Store& store_;
-  absl::flat_hash_map<std::pair<PgId, UploadId>, Lease> leases_;
+  // By pool, so that a lease outlasts a split.
+  absl::flat_hash_map<std::pair<PoolId, UploadId>, Lease> leases_;
   MonotonicTime next_cleanup_time_;
   // No value is 0.
   absl::flat_hash_map<PgId, uint64_t> retained_bytes_;

@@ -13,6 +13,9 @@ class Replica {
   Replica(Store& store, PgId pg, const Scheduler* clock = nullptr)
       : store_(store), pg_(pg), clock_(clock) {}
 
+  // For `child`, to which the store has just given the state of `parent`.
+  Replica(const Replica& parent, PgId child) : Replica(parent) { pg_ = child; }
+
   PgId get_pg() const { return pg_; }
   const PgRecord& get_record() const { return record_; }
   // Valid until the store is next changed.

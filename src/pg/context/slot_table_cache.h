@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "pg/context/layout_check.h"
 #include "protocol/slot_table.h"
 
 namespace reckon {
@@ -24,6 +25,9 @@ class SlotTableCache {
     if (!known || known->version < table.version) known = std::make_shared<const SlotTable>(table);
     return known;
   }
+
+  // A child's first table is the last one of its parent.
+  void split_tables(const ClusterMap& map) { inherit_split_values(map, tables_); }
 
   // Removes the tables of the pgs for which `is_unused(pg)` holds.
   void erase_tables(auto is_unused) {

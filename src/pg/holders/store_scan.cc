@@ -78,4 +78,18 @@ std::vector<uint32_t> get_pg_indexes(std::span<const PgView> views) {
   return pg_indexes;
 }
 
+PgFinder::PgFinder(const PoolInfo& pool, std::span<const PgView> views) {
+  for (const PgView& view : views) {
+    const HashRange range = get_hash_range(pool, view.pg);
+    pgs_[range.last] = {range, view.pg};
+  }
+}
+
+std::optional<PgId> PgFinder::find_pg(std::string_view key) const {
+  const uint64_t key_hash = get_key_hash(key);
+  const auto entry = pgs_.lower_bound(key_hash);
+  if (entry == pgs_.end() || !entry->second.first.contains(key_hash)) return std::nullopt;
+  return entry->second.second;
+}
+
 }  // namespace reckon

@@ -3,6 +3,7 @@
 // Scans of this store's committed keys. Each takes a bounded time, and reports where to continue.
 // `views` is sorted by pg.
 
+#include "map/pg_layout.h"
 #include "pg/context/pg_context.h"
 #include "protocol/list_messages.h"
 
@@ -25,5 +26,17 @@ Task<StoreScan> scan_all_keys(PgContext& context, ScanStoreRequest request);
 KeyScanRequest make_marker_scan_request(const PoolInfo& pool, uint32_t pg_index);
 
 std::vector<uint32_t> get_pg_indexes(std::span<const PgView> views);
+
+// Finds the pg of a key among some pgs of a pool, which may have split since.
+class PgFinder {
+ public:
+  PgFinder(const PoolInfo& pool, std::span<const PgView> views);
+
+  std::optional<PgId> find_pg(std::string_view key) const;
+
+ private:
+  // By the last hash of each range.
+  std::map<uint64_t, std::pair<HashRange, PgId>> pgs_;
+};
 
 }  // namespace reckon

@@ -1,6 +1,7 @@
 #include "pg/holders/version_confirmation.h"
 
 #include "common/stored_value.h"
+#include "pg/context/layout_check.h"
 #include "pg/context/transfer_options.h"
 #include "pg/context/version_age.h"
 #include "pg/holders/copy_count.h"
@@ -231,7 +232,8 @@ Task<bool> evaluate_coding_check(PgContext& context, const PgView& view, const C
   context.slot_tables.record_table(view.pg, check.slot_table);
   if (check.locator_digest) {
     if (!has_history_through(context.store, view)) co_return false;
-    if (context.store.get_contents(view.pg).locator_digest != check.locator_digest) co_return false;
+    const PgContents contents = context.store.get_contents(view.pg);
+    if (contents.is_estimate || contents.locator_digest != check.locator_digest) co_return false;
   }
   if (check.garbage_shards.empty()) co_return true;
   co_return co_await are_shards_garbage(context, view, check.garbage_shards);
@@ -255,6 +257,18 @@ Task<MemberVote> vote_on_check(PgContext& context, VersionCheck check) {
   co_return vote;
 }
 
+// A pg lacks the keys of its sibling, and all keys once it has split, although they exist.
+Task<MemberVote> vote_within_layout(PgContext& context, VersionCheck check) {
+  const PgId pg = check.view.pg;
+  const auto is_own_key = [&](const ExpectedVersion& expected) {
+    return is_key_in_pg(*context.map, pg, expected.key);
+  };
+  if (!check_layout(*context.map, context.store, pg)) co_return MemberVote::Refused;
+  if (!std::ranges::all_of(check.versions, is_own_key)) co_return MemberVote::Refused;
+  const MemberVote vote = co_await vote_on_check(context, std::move(check));
+  co_return check_layout(*context.map, context.store, pg) ? vote : MemberVote::Refused;
+}
+
 }  // namespace
 
 Task<ConfirmVersionsRequest::Reply> confirm_versions(PgContext& context,
@@ -263,7 +277,7 @@ Task<ConfirmVersionsRequest::Reply> confirm_versions(PgContext& context,
   std::vector<Future<MemberVote>> results;
   results.reserve(request.checks.size());
   for (VersionCheck& check : request.checks) {
-    results.push_back(start_task(tasks, vote_on_check(context, std::move(check))));
+    results.push_back(start_task(tasks, vote_within_layout(context, std::move(check))));
   }
   ConfirmVersionsRequest::Reply reply;
   for (uint32_t index = 0; index < results.size(); ++index) {

@@ -1,5 +1,6 @@
 #include "pg/host/peer_dispatcher.h"
 
+#include "pg/context/layout_check.h"
 #include "pg/holders/holder_service.h"
 #include "pg/holders/store_scan.h"
 #include "pg/holders/version_confirmation.h"
@@ -125,7 +126,8 @@ Task<Result<void>> PeerDispatcher::prepare_peering_request(const Request& reques
 template <typename Request>
 Task<void> PeerDispatcher::dispatch_peering_request(Request request,
                                                     Responder<typename Request::Reply> responder) {
-  const Result<void> preparation = co_await prepare_peering_request(request);
+  Result<void> preparation = co_await prepare_peering_request(request);
+  if (preparation) preparation = check_layout(*context_.map, context_.store, request.pg);
   if (!preparation) {
     responder.send_result(forward_error(preparation));
   } else if (Pg* const pg = pgs_.find_pg(request.pg)) {

@@ -1,6 +1,7 @@
 #include "pg/host/pg_host.h"
 
 #include "common/event_counter.h"
+#include "pg/context/layout_check.h"
 #include "pg/holders/holder_client.h"
 #include "pg/read/member_listing.h"
 #include "pg/read/undecided_keys.h"
@@ -22,6 +23,14 @@ bool has_log_entries(const ReplicaState& state) {
          });
 }
 
+// Returns whether a pool of `map` is new, or has other pgs than in `previous_map`.
+bool has_new_layout(const ClusterMap& previous_map, const ClusterMap& map) {
+  return std::ranges::any_of(map.get_pools(), [&](const PoolInfo& pool) {
+    const PoolInfo* const previous_pool = previous_map.find_pool(pool.id);
+    return previous_pool == nullptr || !have_same_pgs(*previous_pool, pool);
+  });
+}
+
 }  // namespace
 
 PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Messenger& messenger,
@@ -37,7 +46,7 @@ PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Mess
   maintenance_task_.spawn(run_maintenance());
   store.set_marker_listener([this](PgId pg, std::string_view key, bool exists) {
     const auto directory = upload_directories_.find(pg.pool);
-    if (directory != upload_directories_.end()) directory->second->record_change(pg, key, exists);
+    if (directory != upload_directories_.end()) directory->second->record_change(key, exists);
   });
 }
 
@@ -46,6 +55,7 @@ PgHost::~PgHost() { context_.store.set_marker_listener(nullptr); }
 void PgHost::advance_map(const MapPointer& map) {
   const bool is_consecutive =
       context_.map && map->get_epoch().value == context_.map->get_epoch().value + 1;
+  const bool is_layout_new = !is_consecutive || has_new_layout(*context_.map, *map);
   context_.map = map;
   context_.peering_pacer.advance_map(map);
 
@@ -57,6 +67,9 @@ void PgHost::advance_map(const MapPointer& map) {
       changes[id] = pg.get_membership().get_members();
       pg.set_members({}, map->get_epoch());
     }
+  }
+  if (is_layout_new) {
+    for (const PgId id : apply_layout()) changes[id] = {};
   }
   for (const PgAssignment& assignment : assignments_.advance_map(map)) {
     changes[assignment.pg] = get_members(*map, assignment.replica_set);
@@ -77,8 +90,17 @@ bool PgHost::prepare_map(const MapPointer& map) {
 }
 
 void PgHost::set_members(PgId id, std::vector<Member> members, Epoch epoch) {
+  // After a cold start, a store that has split waits until the monitors have repeated the split.
+  if (is_outside_layout(*context_.map, id) || context_.store.has_relative(id)) return;
   if (std::ranges::count(members, context_.self) == 0) members.clear();
   pgs_.get_or_create_pg(id).set_members(std::move(members), epoch);
+}
+
+std::vector<PgId> PgHost::apply_layout() {
+  shard_service_.split_sets();
+  context_.slot_tables.split_tables(*context_.map);
+  inherit_split_values(*context_.map, context_.restored_commit_times);
+  return pgs_.apply_layout();
 }
 
 void PgHost::resume_pgs() {
@@ -106,6 +128,10 @@ void PgHost::read_record(PgId id, std::string key, ByteRange range, RecordForm f
           id, key, range,
           guard_.bind([this, id, key, range, form,
                        on_done = std::move(on_done)](Result<StoredObject> object) mutable {
+            // A pg that has split meanwhile has no key.
+            if (object && !object->info.exists() && pgs_.find_pg(id) == nullptr) {
+              return on_done(make_ownership_error(id, "a member"));
+            }
             if (object && (form == RecordForm::Content ||
                            run_deferred_check(object->data, object->data.view()))) {
               return finish_read(id, std::move(object), range, form, std::move(on_done));
@@ -323,6 +349,8 @@ void PgHost::maintain_pg(PgId id) {
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr) return;
   if (pg->is_member()) return pg->run_maintenance();
+  // A cold start has undone its split, and with it every record that could release it.
+  if (is_outside_layout(*context_.map, id)) return;
   const bool is_deleted = context_.map->get_settings().is_pool_deleted(id.pool);
   if (!is_deleted && context_.map->find_pool(id.pool) == nullptr) {
     maintain_unknown_pool(id.pool);

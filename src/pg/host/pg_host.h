@@ -82,6 +82,8 @@ class PgHost {
   enum class RecordForm : uint8_t { Content, Stored };
 
   void set_members(PgId id, std::vector<Member> members, Epoch epoch);
+  // Splits the pgs, and all state that is kept by pg. Returns the new pgs.
+  std::vector<PgId> apply_layout();
   void resume_pgs();
   void read_record(PgId id, std::string key, ByteRange range, RecordForm form,
                    Callback<Result<StoredObject>> on_done);

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "map/placement.h"
+#include "pg/context/layout_check.h"
 #include "pg/holders/request_row_client.h"
 
 namespace reckon {
@@ -26,10 +27,8 @@ ActivationEnds list_former_ends(const StageRequest& request) {
 
 }  // namespace
 
-Membership::Membership(PgContext& context, PgId pg, Callback<> on_change)
-    : context_(context),
-      replica_(context.store, pg, &context.scheduler),
-      on_change_(std::move(on_change)) {}
+Membership::Membership(PgContext& context, Replica replica, Callback<> on_change)
+    : context_(context), replica_(std::move(replica)), on_change_(std::move(on_change)) {}
 
 Result<ActiveMember*> Membership::find_active_member(ActivationId activation) const {
   if (active_member_ && active_member_->get_context().activation.id == activation) {
@@ -110,7 +109,8 @@ Task<Result<StageReply>> Membership::handle_peering_request(StageRequest request
   context_.store.add_stage(request.pg,
                            {request.activation.id, request.committed, std::move(request.tail),
                             request.record.writable.id, list_former_ends(request),
-                            defers_rows ? request.max_request_time : std::nullopt});
+                            defers_rows ? request.max_request_time : std::nullopt,
+                            context_.map->find_pool(request.pg.pool)->pg_count});
   StageReply reply{replica_.get_intact_claims()};
   reply.ranges.add(SequenceRange{request.committed, request.activation.start_after});
   RECKON_CO_RETURN_IF_ERROR(co_await sync_stage());
@@ -172,6 +172,7 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
     staged_->undecided_keys.emplace();
     for (const LogEntry& entry : request.tail) {
       if (entry.outcome != MutationOutcome::Applied) continue;
+      if (!is_key_in_pg(*context_.map, request.pg, entry.object.key)) continue;
       staged_->undecided_keys->insert(entry.object.key);
     }
   }

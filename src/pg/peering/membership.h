@@ -8,7 +8,7 @@ namespace reckon {
 class Membership {
  public:
   // Calls `on_change` after an activation has started or ended.
-  Membership(PgContext& context, PgId pg, Callback<> on_change);
+  Membership(PgContext& context, Replica replica, Callback<> on_change);
 
   Replica& get_replica() { return replica_; }
   // Returns null unless this store serves an activation.
@@ -24,6 +24,12 @@ class Membership {
   // Whether this store has sealed a writable activation that it served, and has been in the replica
   // set at every epoch since. No successor can then commit an entry that it has not stored.
   bool is_retained() const { return is_retained_; }
+  // Returns whether is_retained() would hold after a change of members that keeps this node.
+  bool can_be_retained() const {
+    return active_member_ ? active_member_->is_writable() : is_retained_;
+  }
+  // For a new child of a pg for which can_be_retained() held. Call it before set_members().
+  void inherit_retention() { is_retained_ = true; }
   // Returns whether a read of `key` can pass during peering. See journal/reads-during-peering.md.
   bool can_read_while_sealed(std::string_view key) const;
 

@@ -4,11 +4,11 @@
 
 namespace reckon {
 
-Pg::Pg(PgContext& context, PgRoles& roles, PgId id)
+Pg::Pg(PgContext& context, PgRoles& roles, Replica replica)
     : context_(context),
       roles_(roles),
-      id_(id),
-      membership_(context, id, [this] { handle_membership_change(); }),
+      id_(replica.get_pg()),
+      membership_(context, std::move(replica), [this] { handle_membership_change(); }),
       peering_(context, membership_),
       waiter_timer_(context.scheduler) {}
 

@@ -23,7 +23,7 @@ struct PgRoles {
 // One pg on one storage node that is in its replica set or still holds some of its data.
 class Pg {
  public:
-  Pg(PgContext& context, PgRoles& roles, PgId id);
+  Pg(PgContext& context, PgRoles& roles, Replica replica);
 
   Membership& get_membership() { return membership_; }
   bool is_member() const { return !membership_.get_members().empty(); }

@@ -1,5 +1,9 @@
 #include "pg/peering/pg_table.h"
 
+#include "common/assertion.h"
+#include "common/event_counter.h"
+#include "pg/context/layout_check.h"
+
 namespace reckon {
 
 PgTable::PgTable(PgContext& context) : context_(context) {
@@ -10,12 +14,20 @@ PgTable::PgTable(PgContext& context) : context_(context) {
 }
 
 Pg& PgTable::get_or_create_pg(PgId id) {
-  std::unique_ptr<Pg>& pg = pgs_[id];
-  if (!pg) {
-    pg = std::make_unique<Pg>(context_, roles_, id);
-    ids_.insert(id);
-  }
-  return *pg;
+  Pg* const pg = find_pg(id);
+  return pg != nullptr ? *pg : add_pg(Replica(context_.store, id, &context_.scheduler));
+}
+
+Pg& PgTable::add_pg(Replica replica) {
+  const PgId id = replica.get_pg();
+  RECKON_ASSERT(!ids_.contains(id), "pg {} already exists", id);
+  ids_.insert(id);
+  return *(pgs_[id] = std::make_unique<Pg>(context_, roles_, std::move(replica)));
+}
+
+void PgTable::erase_pg(PgId id) {
+  pgs_.erase(id);
+  ids_.erase(id);
 }
 
 std::vector<PgId> PgTable::list_pgs(bool (*is_selected)(const Pg&)) const {
@@ -45,9 +57,44 @@ bool PgTable::resume_pgs(size_t max_count) {
 }
 
 void PgTable::drop_pg(PgId id) {
-  pgs_.erase(id);
-  ids_.erase(id);
+  erase_pg(id);
   context_.store.drop_pg(id);
+}
+
+std::vector<PgId> PgTable::apply_layout() {
+  const std::vector<PgId> stored_ids = context_.store.list_pgs();
+  std::vector<PgId> new_ids;
+  for (const PgId id : list_pgs()) {
+    if (!is_outside_layout(*context_.map, id)) continue;
+    Pg& pg = *find_pg(id);
+    const bool is_retained = pg.get_membership().can_be_retained();
+    pg.set_members({}, context_.map->get_epoch());
+    // The requests that wait for the pg fail, and their clients get the map.
+    pg.resume_work();
+    if (!std::ranges::binary_search(stored_ids, id)) {
+      erase_pg(id);
+    } else if (has_split(*context_.map->find_pool(id.pool), id)) {
+      split_pg(id, is_retained, new_ids);
+    }
+  }
+  return new_ids;
+}
+
+void PgTable::split_pg(PgId id, bool is_retained, std::vector<PgId>& new_ids) {
+  RECKON_COUNT_EVENT("pg_split");
+  const PoolInfo& pool = *context_.map->find_pool(id.pool);
+  context_.store.split_pg(id, pool.pg_count);
+  const Replica parent = find_pg(id)->get_membership().get_replica();
+  erase_pg(id);
+  for (const PgId child : {id.get_lower_child(), id.get_upper_child()}) {
+    Pg& pg = add_pg(Replica(parent, child));
+    if (has_split(pool, child)) {
+      split_pg(child, is_retained, new_ids);
+      continue;
+    }
+    if (is_retained) pg.get_membership().inherit_retention();
+    new_ids.push_back(child);
+  }
 }
 
 }  // namespace reckon

@@ -29,7 +29,16 @@ class PgTable {
   // Destroys the pg, of which this node is no member, and deletes its data.
   void drop_pg(PgId id);
 
+  // Seals the pgs that are outside the layout of the node's map, and splits those that it has
+  // split, also in the store. Returns the new pgs, which await Pg::set_members().
+  std::vector<PgId> apply_layout();
+
  private:
+  Pg& add_pg(Replica replica);
+  void erase_pg(PgId id);
+  // Appends the descendants of `id` that the map has to `new_ids`.
+  void split_pg(PgId id, bool is_retained, std::vector<PgId>& new_ids);
+
   PgContext& context_;
   PgRoles roles_;
   // The keys of `pgs_`.

@@ -25,7 +25,7 @@ class HolderMerge {
   // `scan` is of this store.
   HolderMerge(PgContext& context, const ListRequest& request, PoolInfo pool,
               std::vector<PgView> views, StoreScan scan)
-      : context_(context), request_(request), pool_(std::move(pool)) {
+      : context_(context), request_(request), pool_(std::move(pool)), pg_finder_(pool_, views) {
     for (size_t index = 0; index < views.size(); ++index) {
       PgProgress& pg = pgs_[views[index].pg.index];
       pg = {std::move(views[index]), std::move(scan.claims[index])};
@@ -107,8 +107,9 @@ class HolderMerge {
     }
   }
 
+  // Returns an index that no pg has for a key outside the listed pgs.
   uint32_t get_pg_index(std::string_view key) const {
-    return get_pg(pool_, get_key_hash(key)).index;
+    return pg_finder_.find_pg(key).value_or(PgId{pool_.id, UINT32_MAX}).index;
   }
 
   void merge_scan(const std::vector<PgView>& views, StoreScan scan) {
@@ -139,6 +140,7 @@ class HolderMerge {
   PgContext& context_;
   const ListRequest& request_;
   const PoolInfo pool_;
+  const PgFinder pg_finder_;
   std::map<uint32_t, PgProgress> pgs_;
   std::map<std::string, ObjectInfo> versions_;
   // Every merged scan covers the keys below this one.

@@ -13,8 +13,8 @@ constexpr size_t kMaxStepReadCount = 128;
 
 }  // namespace
 
-void UploadDirectory::record_change(PgId pg, std::string_view marker_key, bool exists) {
-  MarkerId id(pg.index, marker_key);
+void UploadDirectory::record_change(std::string_view marker_key, bool exists) {
+  MarkerId id(marker_key);
   if (const auto known = object_keys_.extract(id)) sorted_markers_.erase({known.mapped(), id});
   if (exists) {
     unread_markers_.insert(std::move(id));
@@ -25,6 +25,11 @@ void UploadDirectory::record_change(PgId pg, std::string_view marker_key, bool e
 
 Task<Result<ListResult>> UploadDirectory::list_keys(const ListRequest& request,
                                                     std::vector<PgView> views) {
+  const MapPointer map = context_.map;
+  const PoolInfo* const pool = map->find_pool(pool_);
+  if (pool == nullptr) {
+    co_return make_error(ErrorCode::PoolNotFound, "pool id {} was deleted", pool_);
+  }
   last_use_time_ = context_.scheduler.get_time();
   const MonotonicTime deadline = last_use_time_ + context_.options.max_list_duration;
   std::erase_if(views,
@@ -33,7 +38,7 @@ Task<Result<ListResult>> UploadDirectory::list_keys(const ListRequest& request,
   while (true) {
     if (scan_start_key_) co_await scan_markers();
     const bool is_scan_complete = !scan_start_key_;
-    const Result<bool> has_read_all = co_await read_markers(views);
+    const Result<bool> has_read_all = co_await read_markers(*pool, views);
     RECKON_CO_RETURN_IF_ERROR(has_read_all);
     if (is_scan_complete && *has_read_all) break;
     if (context_.scheduler.get_time() >= deadline) {
@@ -42,8 +47,8 @@ Task<Result<ListResult>> UploadDirectory::list_keys(const ListRequest& request,
     }
     co_await sleep_for(context_.scheduler, 0s);
   }
-  result.batch = co_await select_keys(request, result.pg_indexes);
-  // A pg may have been dropped meanwhile.
+  result.batch = co_await select_keys(request, PgFinder(*pool, views));
+  // A pg may have been dropped or split meanwhile.
   if (!has_whole_history(context_.store, views)) result = {};
   co_return result;
 }
@@ -54,21 +59,23 @@ Task<void> UploadDirectory::scan_markers() {
   KeyScan scan = co_await context_.store.scan_keys(request);
   // A concurrent listing has taken this step.
   if (scan_start_key_ != request.range.start_key) co_return;
-  for (const IndexedObject& row : scan.objects) record_change(row.pg, row.key, /*exists=*/true);
+  for (const IndexedObject& row : scan.objects) record_change(row.key, /*exists=*/true);
   scan_start_key_ = std::move(scan.next_key);
 }
 
-Task<Result<bool>> UploadDirectory::read_markers(std::span<const PgView> views) {
+Task<Result<bool>> UploadDirectory::read_markers(const PoolInfo& pool,
+                                                 std::span<const PgView> views) {
   TaskScope tasks;
   std::vector<std::pair<MarkerId, Future<Result<StoredObject>>>> reads;
   for (const PgView& view : views) {
-    for (auto id = unread_markers_.lower_bound({view.pg.index, ""});
-         id != unread_markers_.end() && id->first == view.pg.index &&
+    const KeyScanRequest markers = make_marker_scan_request(pool, view.pg.index);
+    for (auto id = unread_markers_.lower_bound(markers.range.start_key);
+         id != unread_markers_.end() && (!markers.end_key || *id < *markers.end_key) &&
          reads.size() < kMaxStepReadCount;
          ++id) {
       RECKON_COUNT_EVENT("pg_upload_name_read");
       reads.emplace_back(
-          *id, start_task(tasks, read_through_holders(context_, view, id->second, {.length = 0})));
+          *id, start_task(tasks, read_through_holders(context_, view, *id, {.length = 0})));
     }
   }
   for (const auto& [id, read] : reads) {
@@ -84,8 +91,7 @@ Task<Result<bool>> UploadDirectory::read_markers(std::span<const PgView> views) 
   co_return reads.size() < kMaxStepReadCount;
 }
 
-Task<KeyBatch> UploadDirectory::select_keys(const ListRequest& request,
-                                            std::span<const uint32_t> pg_indexes) {
+Task<KeyBatch> UploadDirectory::select_keys(const ListRequest& request, PgFinder pgs) {
   KeyBatch batch;
   auto position = sorted_markers_.lower_bound({request.range.start_key, {}});
   for (size_t count = 0; position != sorted_markers_.end(); ++count) {
@@ -98,10 +104,9 @@ Task<KeyBatch> UploadDirectory::select_keys(const ListRequest& request,
       batch.next_key = object_key;
       break;
     }
-    const PgId pg{pool_, id.first};
-    const bool is_requested = std::ranges::binary_search(pg_indexes, pg.index);
-    if (is_requested) co_await context_.prefetch_object(pg, id.second);
-    if (is_requested && context_.store.find_object(pg, id.second).exists()) {
+    const std::optional<PgId> pg = pgs.find_pg(id);
+    if (pg) co_await context_.prefetch_object(*pg, id);
+    if (pg && context_.store.find_object(*pg, id).exists()) {
       batch.entries.push_back({object_key});
       position = sorted_markers_.lower_bound({request.range.get_next_start_key(object_key), {}});
     } else {

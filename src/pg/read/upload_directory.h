@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "pg/context/pg_context.h"
+#include "pg/holders/store_scan.h"
 #include "protocol/list_messages.h"
 
 namespace reckon {
@@ -15,7 +16,7 @@ class UploadDirectory {
   UploadDirectory(PgContext& context, PoolId pool) : context_(context), pool_(pool) {}
 
   // Must receive every notification of Store::set_marker_listener() for the pool.
-  void record_change(PgId pg, std::string_view marker_key, bool exists);
+  void record_change(std::string_view marker_key, bool exists);
 
   // Covers only those of `views` whose whole history this store has. If markers remain unread after
   // `max_list_duration`, the batch is empty and continues at the start of the range.
@@ -24,15 +25,15 @@ class UploadDirectory {
   MonotonicTime get_last_use_time() const { return last_use_time_; }
 
  private:
-  // The pg index and the key.
-  using MarkerId = std::pair<uint32_t, std::string>;
+  // The key of the marker. Those of one pg are a contiguous range.
+  using MarkerId = std::string;
 
   // Each takes one bounded step.
   Task<void> scan_markers();
   // Returns whether that covered every marker of `views` that was unread at the time of the call.
-  Task<Result<bool>> read_markers(std::span<const PgView> views);
+  Task<Result<bool>> read_markers(const PoolInfo& pool, std::span<const PgView> views);
 
-  Task<KeyBatch> select_keys(const ListRequest& request, std::span<const uint32_t> pg_indexes);
+  Task<KeyBatch> select_keys(const ListRequest& request, PgFinder pgs);
 
   PgContext& context_;
   const PoolId pool_;

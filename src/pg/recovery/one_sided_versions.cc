@@ -1,5 +1,6 @@
 #include "pg/recovery/one_sided_versions.h"
 
+#include "pg/context/layout_check.h"
 #include "pg/context/transfer_options.h"
 #include "pg/holders/version_confirmation.h"
 
@@ -33,6 +34,8 @@ Task<Result<std::vector<StoredObject>>> resolve_one_sided_versions(
       checks.push_back({view, {{object.key}}});
     }
     const std::vector<size_t> counts = co_await count_confirmations(context, std::move(checks));
+    // After a split no member votes, which is no reason for a dispute.
+    RECKON_CO_RETURN_IF_ERROR(check_layout(*context.map, context.store, view.pg));
     for (size_t index = 0; index < batch.size(); ++index) {
       const OneSidedAction action =
           choose_one_sided_action(view.record, context.store.get_replica(view.pg),

@@ -1,6 +1,7 @@
 #include "pg/scrub/replica_comparer.h"
 
 #include "common/event_counter.h"
+#include "pg/context/layout_check.h"
 #include "pg/scrub/superseded_markers.h"
 #include "runtime/backoff.h"
 
@@ -58,6 +59,7 @@ Task<void> ReplicaComparer::compare_due_pgs() {
     if (pg != nullptr && pg->is_primary()) {
       if (const bool is_equal = co_await compare_members(id); !is_equal) continue;
     }
+    for (const PgId child : list_split_results(*context_.map, id)) due_pgs_.insert(child);
     due_pgs_.erase(id);
     differing_pgs_.erase(id);
   }
@@ -67,6 +69,7 @@ Task<bool> ReplicaComparer::compare_members(PgId id) {
   ActivationContext* active = find_activation(id);
   if (active == nullptr || !active->is_primary() || reconciler_.is_running(id)) co_return false;
   if (!active->has_whole_history()) co_return true;
+  if (context_.store.is_migrating(id)) co_return false;
 
   const CompareReplicaRequest request{active->get_view(), context_.store.get_contents(id).digest};
   std::vector<std::pair<NodeId, Future<Result<CompareReplicaRequest::Reply>>>> replies;
@@ -112,7 +115,8 @@ Result<CompareReplicaRequest::Reply> ReplicaComparer::handle_request(
   const ActivationContext* const active = find_activation(id);
   if (active != nullptr) active->replica.apply_watermark(record.writable.id, committed);
   if (active == nullptr || active->activation.id != record.writable.id ||
-      active->get_committed() != committed || reconciler_.is_running(id)) {
+      active->get_committed() != committed || reconciler_.is_running(id) ||
+      context_.store.is_migrating(id)) {
     return make_error(ErrorCode::Unavailable, "node {} cannot compare pg {} at sequence number {}",
                       context_.self.node_id, id, committed);
   }

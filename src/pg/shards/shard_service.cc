@@ -104,6 +104,22 @@ Task<Result<ReadShardRequest::Reply>> ShardService::execute_request(ReadShardReq
   co_return ReadShardRequest::Reply{std::move(shard->data)};
 }
 
+// The sibling's set may have the same id for another key, and then has the same data.
+Task<Result<ReadShardRequest::Reply>> ShardService::read_related_sets(ReadShardRequest request) {
+  const PgId requested_set = request.target.get_set();
+  for (const PgId set : shards_.list_sets()) {
+    if (request.is_header_only || !set.overlaps(requested_set)) continue;
+    request.target.pg = set.get_replica_pg();
+    Result<ReadShardRequest::Reply> reply = co_await execute_request(request);
+    if (!reply) continue;
+    RECKON_COUNT_EVENT("pg_shard_read_across_split");
+    co_return reply;
+  }
+  co_return make_error(ErrorCode::Unavailable,
+                       "storage node {} is at the other side of a split of shard set {}",
+                       context_.self.node_id, requested_set);
+}
+
 Task<Result<ShardScan>> ShardService::execute_request(ListShardsRequest request) {
   co_return co_await shards_.scan_shards(request.target.get_set(), request.first_version,
                                          request.max_count);
@@ -125,7 +141,27 @@ Task<Result<EraseShardsRequest::Reply>> ShardService::execute_request(EraseShard
   co_return {};
 }
 
+void ShardService::split_sets() {
+  for (const PgId set : shards_.list_sets()) {
+    if (const PoolInfo* const pool = context_.map->find_pool(set.pool)) split_set(set, *pool);
+  }
+  // A child's own fence, from a request that preceded the map, may be higher than its parent's.
+  const absl::flat_hash_map<PgId, uint64_t> own_fences = drop_fences_;
+  inherit_split_values(*context_.map, drop_fences_);
+  for (auto& [set, fence] : drop_fences_) {
+    if (own_fences.contains(set)) fence = std::max(fence, own_fences.at(set));
+  }
+}
+
+void ShardService::split_set(PgId set, const PoolInfo& pool) {
+  if (!has_split(pool, set)) return;
+  RECKON_COUNT_EVENT("pg_shard_set_split");
+  shards_.split_set(set, pool.pg_count);
+  for (const PgId child : {set.get_lower_child(), set.get_upper_child()}) split_set(child, pool);
+}
+
 bool ShardService::drop_released_set(PgId set, const SlotTable& table) {
+  if (!check_set(set)) return false;
   const auto slot = static_cast<SlotIndex>(set.get_shard_slot());
   if (!can_drop_shard_set(table, slot, context_.self.store_id, drop_fences_[set])) return false;
   RECKON_COUNT_EVENT("pg_shard_set_released");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pg/context/layout_check.h"
 #include "pg/context/pg_context.h"
 #include "protocol/shard_messages.h"
 
@@ -26,8 +27,19 @@ class ShardService {
     const auto [counter, size_bytes] = classify_request(request);
     const AdmissionPermit permit(*counter, size_bytes);
     if (!permit.is_granted()) co_return make_overload_error(*counter);
-    co_return co_await execute_request(std::move(request));
+    const PgId set = request.target.get_set();
+    if constexpr (std::is_same_v<Request, ReadShardRequest>) {
+      if (!check_set(set)) co_return co_await read_related_sets(std::move(request));
+    }
+    RECKON_CO_RETURN_IF_ERROR(check_set(set));
+    Result<typename Request::Reply> reply = co_await execute_request(std::move(request));
+    // A set that has split meanwhile looks empty.
+    RECKON_CO_RETURN_IF_ERROR(check_set(set));
+    co_return reply;
   }
+
+  // Splits the sets whose pgs the node's map has split.
+  void split_sets();
 
   // Drops `set` if `table` shows that another store has all its shards, and returns whether it
   // does. The monitor leader must have sent `table` to this process.
@@ -50,6 +62,12 @@ class ShardService {
   void register_handler();
   // Checks that `target` names this store, and raises the drop fence of its set.
   Result<void> accept_target(const ShardTarget& target);
+  Result<void> check_set(PgId set) const {
+    return check_layout(*context_.map, context_.store, set);
+  }
+  // Serves a reader that is at the other side of a split. Never fails with NotFound or Corrupt.
+  Task<Result<ReadShardRequest::Reply>> read_related_sets(ReadShardRequest request);
+  void split_set(PgId set, const PoolInfo& pool);
 
   AdmissionClass classify_request(const auto& /*request*/) { return {&background_requests_, 0}; }
   AdmissionClass classify_request(const WriteShardRequest& request);

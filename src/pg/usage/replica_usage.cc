@@ -56,6 +56,9 @@ Task<ListReplicaUsageRequest::Reply> list_replica_usage(PgContext& context, PgTa
     replicas[pg] = {replica.claims.count_sequences(), contents.usage, contents.upload_bytes,
                     !member || !member->get_context().has_whole_history(), replica.committed};
     replicas[pg].coded_bytes = contents.coded_bytes;
+    // While its rows migrate, a replica reports no usage rather than an estimate.
+    if (contents.is_estimate)
+      replicas[pg] = {.may_be_incomplete = true, .committed = replica.committed};
     if (member != nullptr) add_coding_usage(member->get_context(), contents, replicas[pg]);
     if (member != nullptr && needs_usage_meter(member->get_context())) {
       moving_views.push_back(member->get_context().get_view());

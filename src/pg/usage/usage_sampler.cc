@@ -11,6 +11,7 @@ namespace {
 
 // Each takes a step in every iteration of the event loop.
 constexpr size_t kMaxHolderScanCount = 4;
+constexpr Duration kMigrationPollInterval = 20ms;
 
 }  // namespace
 
@@ -36,6 +37,10 @@ UsageSampler::UsageSampler(PgContext& context, PgTable& pgs)
 Task<void> UsageSampler::answer_holder_requests(PgId pg) {
   // The end of this task starts the next one, which must not recurse.
   co_await sleep_for(context_.scheduler, 0s);
+  // An error in the requester's baseline would last until it has copied the pg.
+  while (context_.store.is_migrating(pg)) {
+    co_await sleep_for(context_.scheduler, kMigrationPollInterval);
+  }
   const uint64_t open_bytes = co_await measure_open_uploads(pg);
   const ReadHolderUsageRequest::Reply reply{context_.store.get_replica(pg).claims,
                                             get_stored_sizes(context_.store, pg), open_bytes};

@@ -101,13 +101,15 @@ class Campaign {
   void report_failure(uint64_t seed, int status, const std::string& error_output) {
     ++failure_count_;
     fmt::print(
-        "seed {} failed: {}\n  reproduce with: {} --seed {} --lasting-faults {}{}{} --log debug\n",
+        "seed {} failed: {}\n  reproduce with: {} --seed {} --lasting-faults {}{}{}{} --log "
+        "debug\n",
         seed,
         error_output.empty() ? strsignal(WTERMSIG(status))
                              : std::string(absl::StripAsciiWhitespace(error_output)),
         options_.program_path, seed, options_.seed_options.min_lasting_fault_count,
         options_.seed_options.has_deployment_faults ? " --deployment-faults" : "",
-        options_.seed_options.is_coded ? " --coded" : "");
+        options_.seed_options.is_coded ? " --coded" : "",
+        options_.seed_options.has_splits ? " --splits" : "");
   }
 
   void print_summary() const {

@@ -8,9 +8,9 @@
 namespace reckon::simulation {
 namespace {
 
-// Returns a current or former holder of a slot of the first pg.
+// Returns a current or former holder of a slot of the target pg.
 SimulatedNode& draw_slot_holder(FaultContext& context) {
-  const SlotTable* const table = context.cluster.find_slot_table({PoolId{1}, 0});
+  const SlotTable* const table = context.cluster.find_slot_table(context.get_target_pg());
   if (table == nullptr) return context.draw_node();
   const Slot& slot = context.random.draw_element(table->slots);
   return context.cluster.get_node(context.random.draw_element(slot.holders).node_id);

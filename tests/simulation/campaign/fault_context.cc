@@ -1,5 +1,7 @@
 #include "simulation/campaign/fault_context.h"
 
+#include "map/pg_layout.h"
+
 namespace reckon::simulation {
 
 FaultContext::FaultContext(CheckedCluster& target, Duration duration)
@@ -45,9 +47,16 @@ Task<void> FaultContext::keep_stopped(SimulatedServer* server) {
   supervisor.allow_restart(*server);
 }
 
+PgId FaultContext::get_target_pg() const {
+  const PgId first_pg{PoolId{1}, 0};
+  const MapPointer map = cluster.get_latest_map();
+  const PoolInfo* const pool = map ? map->find_pool(first_pg.pool) : nullptr;
+  return pool ? get_pg(*pool, get_hash_range(*pool, first_pg).last) : first_pg;
+}
+
 std::vector<SimulatedNode*> FaultContext::list_target_holders() {
   std::vector<SimulatedNode*> nodes;
-  if (const PgRecord* const record = cluster.find_pg_record({PoolId{1}, 0})) {
+  if (const PgRecord* const record = cluster.find_pg_record(get_target_pg())) {
     for (const Holder& holder : record->holders) nodes.push_back(&cluster.get_node(holder.node_id));
   }
   return nodes;

@@ -22,7 +22,9 @@ struct FaultContext {
   // Keeps `server` from restarting for a fault duration.
   Task<void> keep_stopped(SimulatedServer* server);
 
-  // Returns the holders of the first pg.
+  // Returns the first pg of the first pool, or its last descendant, which each split moves.
+  PgId get_target_pg() const;
+  // Returns the holders of that pg.
   std::vector<SimulatedNode*> list_target_holders();
   // Prefers those, so that successive faults strike the same data.
   SimulatedNode& draw_node();
@@ -94,6 +96,12 @@ void add_deployment_faults(FaultContext& context, std::vector<Fault>& faults);
 Task<void> roll_back_node(FaultContext& context, SimulatedNode& node, Duration delay);
 // As add_deployment_faults(), for a run with a coded pool.
 void add_coding_faults(FaultContext& context, std::vector<Fault>& faults);
+
+// As add_deployment_faults(), for a run in which the pools split. Also starts the splits.
+void add_split_faults(FaultContext& context, std::vector<Fault>& faults);
+// Asks the monitors to double the pgs of the pool once or twice, up to a limit. Returns whether
+// they accepted.
+Task<bool> request_split(SimulatedCluster& cluster, std::string pool_name);
 
 // Aborts if a change in `context.acknowledged_keys` is lost. All faults must have ended.
 void check_acknowledged_keys(FaultContext& context);

@@ -50,7 +50,7 @@ Task<void> return_wrong_row(FaultContext& context) {
     if (!*first_version || !(*first_version)->info.exists()) co_return;
     wrong_object = **first_version;
   }
-  if (!node.is_running()) co_return;
+  if (!node.is_running() || node.get_store()->has_relative(pg)) co_return;
   spdlog::info("{} returns version {} of key {}", node.get_name(), wrong_object.info.sequence, key);
   RECKON_COUNT_EVENT("simulator_wrong_row_set");
   node.get_faulty_store()->set_wrong_row(pg, std::move(wrong_object), IndexFaultScope::Lookups);

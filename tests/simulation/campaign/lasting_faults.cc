@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "simulation/campaign/fault_context.h"
 #include "simulation/checks/service_checker.h"
 
 namespace reckon::simulation {
@@ -174,13 +175,16 @@ class LastingFaults {
 
 }  // namespace
 
-void check_service_during_lasting_faults(CheckedCluster& cluster) {
+void check_service_during_lasting_faults(CheckedCluster& cluster, bool starts_split) {
   cluster.wait_until(check_convergence);
   SeededRandom& random = cluster.get_random();
   SimulatedClient& client =
       random.draw_bool(0.25) ? cluster.add_client() : cluster.get_clients().front();
   LastingFaults faults(cluster, client);
   ServiceChecker checker(cluster, client, faults.get_core_nodes());
+  if (starts_split && cluster.wait_for(request_split(cluster, cluster.get_options().pool.name))) {
+    cluster.run_for(random.draw_log_uniform_duration(100us, 300ms));
+  }
   faults.inject_faults();
   checker.set_exemption([&faults] { return faults.may_lack_witnesses(); });
   const Duration stall = checker.check_service(random.draw_element<Duration>({6s, 6s, 6s, 25s}));

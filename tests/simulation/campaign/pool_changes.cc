@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "map/pg_layout.h"
 #include "simulation/campaign/fault_context.h"
 #include "simulation/campaign/workload.h"
 
@@ -38,7 +39,11 @@ Task<bool> try_deletions(FaultContext& context, PoolInfo pool) {
   while (true) {
     co_await context.sleep_for(context.random.draw_log_uniform_duration(10ms, 4s));
     if (context.cluster.get_time() >= context.end_time) co_return false;
-    if (context.random.draw_bool(0.15)) context.tasks.spawn(isolate_members(context, {pool.id, 0}));
+    if (context.random.draw_bool(0.15)) {
+      const MapPointer map = context.cluster.get_latest_map();
+      const PoolInfo* const current = map ? map->find_pool(pool.id) : nullptr;
+      context.tasks.spawn(isolate_members(context, get_pg(current ? *current : pool, 0)));
+    }
     const bool deletes_objects = context.random.draw_bool(0.4);
     spdlog::info("delete pool {} deletes_objects={}", pool.id, deletes_objects);
     const Result<Epoch> epoch =

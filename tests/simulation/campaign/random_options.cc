@@ -183,4 +183,12 @@ ClusterOptions draw_cluster_options(SeededRandom& random, bool is_coded) {
   return options;
 }
 
+void draw_split_options(SeededRandom& random, ClusterOptions& options) {
+  options.feature_level = kMaxFeatureLevel;
+  if (options.pool.pg_count <= 8) options.pool.pg_count = random.draw_element({1, 1, 2, 4});
+  vary_option(random, options.monitor.split.max_batch_size, {1, 3});
+  vary_option(random, options.monitor.split.batch_interval, {10ms, 500ms});
+  vary_option(random, options.store.min_migration_pause, {20ms, 300ms, 1s});
+}
+
 }  // namespace reckon::simulation

@@ -8,4 +8,7 @@ namespace reckon::simulation {
 // take a production cluster days.
 ClusterOptions draw_cluster_options(SeededRandom& random, bool is_coded);
 
+// Adapts `options` to a run in which the pools split.
+void draw_split_options(SeededRandom& random, ClusterOptions& options);
+
 }  // namespace reckon::simulation

@@ -91,6 +91,8 @@ uint64_t run_seed(uint64_t seed, const SeedOptions& seed_options) {
       draw_cluster_options(random, seed_options.is_coded || seed % kCodedSeedInterval == 0);
   // Without an id, a node keeps no file of commit times.
   if (seed % 2 == 1) options.node.monotonic_clock_id = "simulated";
+  const bool has_splits = seed_options.has_splits;
+  if (has_splits) draw_split_options(random, options);
   CheckedCluster cluster(random.draw_bits(), options, durability_check_fraction);
   spdlog::info("monitors={} nodes={} zones={} racks={} replicas={} pgs={} code={}",
                options.monitor_count, options.node_count, options.zone_count, options.rack_count,
@@ -105,6 +107,7 @@ uint64_t run_seed(uint64_t seed, const SeedOptions& seed_options) {
   std::vector<Fault> faults = draw_enabled_faults(context.random);
   if (seed_options.has_deployment_faults) add_deployment_faults(context, faults);
   if (options.pool.coding) add_coding_faults(context, faults);
+  if (has_splits) add_split_faults(context, faults);
   context.tasks.spawn(inject_faults(context, duration, std::move(faults)));
   cluster.wait_until([&](SimulatedCluster&) -> Result<void> {
     if (!workload.is_finished() || (s3_workload && !s3_workload->is_finished())) {
@@ -134,7 +137,7 @@ uint64_t run_seed(uint64_t seed, const SeedOptions& seed_options) {
   const unsigned lasting_fault_count =
       std::max(random.draw_bool(0.4) ? 1U : 0U, seed_options.min_lasting_fault_count);
   for (unsigned index = 0; index < lasting_fault_count; ++index) {
-    check_service_during_lasting_faults(cluster);
+    check_service_during_lasting_faults(cluster, has_splits && random.draw_bool());
     cluster.check_final_state();
   }
   if (random.draw_bool(0.3)) cluster.check_survival_of_maximum_loss();

@@ -10,6 +10,8 @@ struct SeedOptions {
   bool has_deployment_faults = false;
   // Otherwise only some seeds have erasure-coded pools.
   bool is_coded = false;
+  // Otherwise only some seeds split their pools.
+  bool has_splits = false;
 };
 
 // Draws a cluster, a workload and a set of faults from `seed`, runs them, and checks the final

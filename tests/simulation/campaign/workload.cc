@@ -99,14 +99,21 @@ Task<void> Workload::run_action(SimulatedClient& client, Action action, ObjectNa
 void Workload::probe_replicas(const ObjectName& name) {
   const PoolInfo* const pool = probe_map_->find_pool(name.pool);
   if (!pool) return;
-  const PgId pg = get_pg(*pool, hash_object_name(name.key));
+  const MapPointer map = cluster_.get_latest_map();
+  const PoolInfo* const latest_pool = map ? map->find_pool(pool->id) : nullptr;
+  const PgId pg = get_pg(latest_pool ? *latest_pool : *pool, hash_object_name(name.key));
   const PgRecord* const record = cluster_.find_pg_record(pg);
   const bool is_new_activation =
       record && std::exchange(probed_activations_[pg], record->writable.id) != record->writable.id;
   const bool has_former_holder = record && record->holders.size() > pool->replica_count;
   if (!is_new_activation && !random_.draw_bool(has_former_holder ? 0.5 : 0.1)) return;
   for (const SimulatedNode& node : cluster_.get_nodes()) {
-    if (node.is_running() && node.get_store()->get_replica(pg).activation != ActivationId{}) {
+    if (!node.is_running()) continue;
+    // A node that is cut off may still serve the parent.
+    const auto is_replica = [&](PgId id) {
+      return id.overlaps(pg) && node.get_store()->get_replica(id).activation != ActivationId{};
+    };
+    if (std::ranges::any_of(node.get_store()->list_pgs(), is_replica)) {
       std::ignore =
           cluster_.get_history().stat_object_at_node(probe_process_, *probe_map_, node, name);
     }

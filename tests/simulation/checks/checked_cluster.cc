@@ -66,7 +66,7 @@ CheckedCluster::CheckedCluster(uint64_t seed, ClusterOptions options,
     : SimulatedCluster(seed, std::move(options)),
       map_checker_(*this),
       quorum_checker_(*this),
-      log_checker_(*this, durability_check_fraction),
+      log_checker_(*this, map_checker_, durability_check_fraction),
       history_(*this) {
   start();
   run_periodic_checks(0);
@@ -156,7 +156,8 @@ void CheckedCluster::read_all_keys(SimulatedClient& client) {
 
 void CheckedCluster::write_all_pgs(SimulatedClient& client) {
   std::set<PgId> written_pgs;
-  for (int number = 0; written_pgs.size() < get_options().pool.pg_count; ++number) {
+  const uint32_t pg_count = get_pg_count(*get_latest_map()->find_pool(get_options().pool.name));
+  for (int number = 0; written_pgs.size() < pg_count; ++number) {
     const ObjectName name{fmt::format("final/{}", number), get_options().pool.name};
     if (!written_pgs.insert(locate_key(name.key)).second) continue;
     const Duration deadline = get_time() + kStaleNoSpaceTimeout;

@@ -60,7 +60,7 @@ class CheckedCluster : public SimulatedCluster {
   MapChecker map_checker_;
   QuorumChecker quorum_checker_;
   LogChecker log_checker_;
-  ShardChecker shard_checker_{*this, log_checker_};
+  ShardChecker shard_checker_{*this, map_checker_, log_checker_};
   History history_;
   BootRecorder boots_{*this};
   bool checks_claims_periodically_ = true;

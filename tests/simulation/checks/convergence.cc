@@ -1,5 +1,6 @@
 #include "simulation/checks/convergence.h"
 
+#include "pg/context/layout_check.h"
 #include "simulation/checks/store_inspection.h"
 
 namespace reckon::simulation {
@@ -58,6 +59,11 @@ Result<void> check_identical_replicas(SimulatedCluster& cluster, PgId pg) {
     if (!replica.pending.empty() || !replica.stages.empty()) {
       return make_error(kPending, "node{} has pending entries or stages of pg {}", id, pg);
     }
+    for (const IndexedObject& object : list_all_objects(store, pg)) {
+      RECKON_ASSERT(is_key_in_pg(*cluster.get_latest_map(), pg, object.key),
+                    "P8: sequence {} of pg {} on node{} has a key of another pg",
+                    object.info.sequence, pg, id);
+    }
     if (replica.committed != primary.get_replica(pg).committed ||
         list_live_objects(store, pg) != list_live_objects(primary, pg)) {
       return make_error(kPending, "node{} differs from the primary of pg {}", id, pg);
@@ -71,8 +77,12 @@ Result<void> check_node_pgs(SimulatedCluster& cluster, const SimulatedNode& node
     return make_error(kPending, "{} has a pg that is peering", node.get_name());
   }
   for (const PgId pg : node.get_store()->list_pgs()) {
-    if (std::ranges::count(cluster.get_replica_set(pg), node.get_id()) == 0) {
+    if (is_outside_layout(*node.get_map(), pg) ||
+        std::ranges::count(cluster.get_replica_set(pg), node.get_id()) == 0) {
       return make_error(kPending, "{} has a stray copy of pg {}", node.get_name(), pg);
+    }
+    if (node.get_store()->is_migrating(pg)) {
+      return make_error(kPending, "{} is migrating the rows of pg {}", node.get_name(), pg);
     }
   }
   return {};
@@ -108,6 +118,10 @@ Result<void> check_convergence(SimulatedCluster& cluster) {
   for (const PoolInfo& pool : map->get_pools()) {
     if (pool.conversion || pool.replica_change) {
       return make_error(kPending, "pool {} is being converted", pool.id);
+      if (get_pg_count(pool) < get_target_pg_count(pool)) {
+        return make_error(kPending, "pool {} has split into only {} of {} pgs", pool.id,
+                          get_pg_count(pool), get_target_pg_count(pool));
+      }
     }
   }
   const std::vector<PgId> pgs = list_all_pgs(*map);
@@ -123,6 +137,9 @@ Result<void> check_chunk_collection(SimulatedCluster& cluster) {
   for (const SimulatedNode& node : cluster.get_nodes()) {
     if (!node.is_running()) continue;
     for (const PgId pg : node.get_store()->list_pgs()) {
+      if (node.get_store()->is_migrating(pg)) {
+        return make_error(kPending, "{} is migrating the rows of pg {}", node.get_name(), pg);
+      }
       int64_t excess_bytes = 0;
       for (const auto& [key, info] : list_live_objects(*node.get_store(), pg)) {
         if (get_key_space(key) == KeySpace::Upload) {

@@ -7,8 +7,9 @@
 
 namespace reckon::simulation {
 
-LogChecker::LogChecker(SimulatedCluster& cluster, double durability_check_fraction)
-    : cluster_(cluster), durability_check_fraction_(durability_check_fraction) {
+LogChecker::LogChecker(SimulatedCluster& cluster, const MapChecker& maps,
+                       double durability_check_fraction)
+    : cluster_(cluster), maps_(maps), durability_check_fraction_(durability_check_fraction) {
   cluster.get_network().add_frame_observer(std::bind_front(&LogChecker::observe_frame, this));
   observe_calls<MutateRequest>(cluster, [this](const auto& call) { check_acknowledgement(call); });
 }
@@ -38,6 +39,34 @@ void LogChecker::check_claims() {
   }
 }
 
+std::vector<PgId> LogChecker::list_leaves(PgId pg) const {
+  if (!logs_.contains(pg.get_lower_child())) return {pg};
+  std::vector<PgId> leaves = list_leaves(pg.get_lower_child());
+  std::ranges::copy(list_leaves(pg.get_upper_child()), std::back_inserter(leaves));
+  return leaves;
+}
+
+LogChecker::PgLog& LogChecker::get_log(PgId pg) {
+  if (pg.get_split_depth() == 0 || logs_.contains(pg)) return logs_[pg];
+  const PgId parent = pg.get_parent();
+  for (const PgId child : {parent.get_lower_child(), parent.get_upper_child()}) {
+    PgLog log = get_log(parent);
+    const auto is_of_sibling = [&](const auto& entry) {
+      return !maps_.contains_key_hash(child, get_key_hash(entry.first));
+    };
+    std::erase_if(log.versions, is_of_sibling);
+    std::erase_if(log.latest_rows, is_of_sibling);
+    logs_[child] = std::move(log);
+  }
+  return logs_.at(pg);
+}
+
+void LogChecker::change_logs(PgId pg, const std::function<void(PgId, PgLog&)>& change) {
+  change(pg, get_log(pg));
+  if (!logs_.contains(pg.get_lower_child())) return;
+  for (const PgId child : {pg.get_lower_child(), pg.get_upper_child()}) change_logs(child, change);
+}
+
 void LogChecker::observe_frame(const SentFrame& sent) {
   if (const auto append = decode_message<AppendRequest>(sent)) {
     report_new_locators(*append);
@@ -57,7 +86,7 @@ void LogChecker::observe_frame(const SentFrame& sent) {
 }
 
 void LogChecker::report_new_locators(const AppendRequest& append) {
-  PgLog& log = logs_[append.pg];
+  PgLog& log = get_log(append.pg);
   for (const LogEntry& entry : append.entries) {
     const ObjectInfo& info = entry.object.info;
     if (locator_observer_ && info.is_coded() && !info.is_disputed &&
@@ -72,31 +101,43 @@ void LogChecker::record_proposals(PgId pg, ActivationId activation,
                                   const std::vector<LogEntry>& entries) {
   for (const LogEntry& entry : entries) {
     const RequestRow row{entry.request_id, entry.get_sequence(), entry.outcome};
-    logs_[pg].proposals[activation][row.sequence] = {row, entry.object.key, entry.object.info};
+    change_logs(pg, [&](PgId, PgLog& log) {
+      log.proposals[activation][row.sequence] = {row, entry.object.key, entry.object.info};
+    });
   }
 }
 
 void LogChecker::commit_proposals(const SimulatedNode& node, PgId pg, ActivationId activation,
                                   Sequence through) {
-  PgLog& log = logs_[pg];
-  std::map<Sequence, Proposal>& proposals = log.proposals[activation];
-  while (!proposals.empty() && proposals.begin()->first <= through) {
-    const auto [row, key, info] = std::move(proposals.extract(proposals.begin()).mapped());
-    record_commit(node, pg, row);
-    if (row.outcome != MutationOutcome::Applied) continue;
-    log.versions[key][row.sequence] = info.kind;
-    ObjectInfo& latest = log.latest_rows[key];
-    if (latest.sequence >= info.sequence) continue;
-    RECKON_ASSERT(
-        !info.is_coded() || info.is_disputed || latest.get_version() <= info.get_version(),
-        "P1: the locator of version {} of pg {} replaced version {}", info.get_version(), pg,
-        latest.get_version());
-    latest = info;
-  }
+  change_logs(pg, [&](PgId id, PgLog& log) {
+    std::map<Sequence, Proposal>& proposals = log.proposals[activation];
+    while (!proposals.empty() && proposals.begin()->first <= through) {
+      const Proposal proposal = std::move(proposals.extract(proposals.begin()).mapped());
+      add_committed_row(node, id, log, proposal.row);
+      add_committed_version(id, log, proposal);
+    }
+  });
+}
+
+void LogChecker::add_committed_version(PgId pg, PgLog& log, const Proposal& proposal) {
+  const auto& [row, key, info] = proposal;
+  if (row.outcome != MutationOutcome::Applied) return;
+  if (pg.get_split_depth() > 0 && !maps_.contains_key_hash(pg, get_key_hash(key))) return;
+  log.versions[key][row.sequence] = info.kind;
+  ObjectInfo& latest = log.latest_rows[key];
+  if (latest.sequence >= info.sequence) return;
+  RECKON_ASSERT(!info.is_coded() || info.is_disputed || latest.get_version() <= info.get_version(),
+                "P1: the locator of version {} of pg {} replaced version {}", info.get_version(),
+                pg, latest.get_version());
+  latest = info;
 }
 
 void LogChecker::record_commit(const SimulatedNode& node, PgId pg, const RequestRow& row) {
-  PgLog& log = logs_[pg];
+  change_logs(pg, [&](PgId id, PgLog& log) { add_committed_row(node, id, log, row); });
+}
+
+void LogChecker::add_committed_row(const SimulatedNode& node, PgId pg, PgLog& log,
+                                   const RequestRow& row) {
   log.committed = std::max(log.committed, row.sequence);
   const auto [first_row, is_new] = log.rows.try_emplace(row.sequence, row);
   RECKON_ASSERT(first_row->second == row, "P1: {} committed a second entry at sequence {} of pg {}",
@@ -114,15 +155,25 @@ void LogChecker::check_acknowledgement(const ObservedCall<MutateRequest>& call) 
   if (call.reply.header.error) return;
   SimulatedNode& primary = *cluster_.find_node(call.server);
   const Mutation& mutation = call.request.mutation;
-  const PgId pg =
-      get_pg(*primary.get_map()->find_pool(call.request.pool), get_key_hash(mutation.object.key));
+  const uint64_t key_hash = get_key_hash(mutation.object.key);
+  const PgId pg = get_pg(*primary.get_map()->find_pool(call.request.pool), key_hash);
   const RequestRow row{mutation.request_id, call.reply.body.sequence, call.reply.body.outcome};
   record_commit(primary, pg, row);
-  if (sampling_random_.draw_bool(durability_check_fraction_)) check_durability(primary, pg, row);
+  if (sampling_random_.draw_bool(durability_check_fraction_))
+    check_durability(primary, pg, key_hash, row);
 }
 
-void LogChecker::check_durability(SimulatedNode& primary, PgId pg, const RequestRow& row) {
-  const PgRecord* const record = cluster_.find_pg_record(pg);
+void LogChecker::check_durability(SimulatedNode& primary, PgId pg, uint64_t key_hash,
+                                  const RequestRow& row) {
+  // The monitors and the other members may have split the pg already.
+  const auto has_key = [&](PgId id) {
+    return id.pool == pg.pool && maps_.contains_key_hash(id, key_hash);
+  };
+  const PgId child = has_key(pg.get_lower_child()) ? pg.get_lower_child() : pg.get_upper_child();
+  const PgRecord* record = cluster_.find_pg_record(child);
+  if (!record || record->writable.id != primary.get_store()->get_replica(pg).activation) {
+    record = cluster_.find_pg_record(pg);
+  }
   // The members of an earlier activation may have been released.
   if (!record || record->writable.id != primary.get_store()->get_replica(pg).activation ||
       row.sequence <= record->writable.start_after) {
@@ -137,7 +188,10 @@ void LogChecker::check_durability(SimulatedNode& primary, PgId pg, const Request
     const StoreCopy copy(node.get_disk().take_durable_snapshot(), node.get_store_options());
     RECKON_ASSERT(copy.get_store(), "P1: {} could not open its store after a power loss",
                   node.get_name());
-    const ReplicaState& replica = copy.get_store()->get_replica(pg);
+    const std::vector<PgId> stored_pgs = copy.get_store()->list_pgs();
+    const auto stored_pg = std::ranges::find_if(stored_pgs, has_key);
+    const ReplicaState& replica =
+        copy.get_store()->get_replica(stored_pg != stored_pgs.end() ? *stored_pg : pg);
     RECKON_ASSERT(replica.activation >= record->writable.id && replica.get_end() >= row.sequence,
                   "P1: sequence {} of pg {} was acknowledged before it was durable on {}",
                   row.sequence, pg, node.get_name());
@@ -147,7 +201,7 @@ void LogChecker::check_durability(SimulatedNode& primary, PgId pg, const Request
 void LogChecker::check_replica_claims(const SimulatedNode& node, PgId pg) {
   Store& store = *node.get_store();
   const ReplicaState& replica = store.get_replica(pg);
-  for (const auto& [key, versions] : logs_[pg].versions) {
+  for (const auto& [key, versions] : get_log(pg).versions) {
     const Sequence stored = store.find_object(pg, key).sequence;
     for (auto version = versions.rbegin(); version != versions.rend(); ++version) {
       const auto [sequence, kind] = *version;

@@ -56,6 +56,11 @@ std::vector<MapPointer> MapChecker::list_maps_since(Epoch first_epoch) const {
   return maps;
 }
 
+bool MapChecker::contains_key_hash(PgId id, uint64_t key_hash) const {
+  const int bit_count = std::countr_zero(pools_.at(id.pool).pg_count) + id.get_split_depth();
+  return bit_count == 0 || key_hash >> (64 - bit_count) == id.get_hash_prefix();
+}
+
 void MapChecker::check_participant(const SimulatedMachine& machine) {
   if (!machine.is_running()) return;
   Participant& participant = participants_[&machine];
@@ -73,6 +78,7 @@ void MapChecker::check_participant(const SimulatedMachine& machine) {
   const MapPointer& first_map = maps_.try_emplace(epoch, map).first->second;
   RECKON_ASSERT(are_maps_equal(*first_map, *map), "P2: {} has a second map for epoch {}",
                 machine.get_name(), epoch);
+  for (const PoolInfo& pool : map->get_pools()) pools_.try_emplace(pool.id, pool);
 }
 
 std::function<MapPointer()> MapChecker::make_map_getter(const SimulatedMachine& machine) {

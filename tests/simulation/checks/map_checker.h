@@ -16,6 +16,9 @@ class MapChecker {
 
   // Returns the maps from `first_epoch` on that any participant has had, in no particular order.
   std::vector<MapPointer> list_maps_since(Epoch first_epoch) const;
+  // Returns whether `key_hash` belongs to `id`, a pg or shard set of any split depth. Its pool may
+  // have been deleted.
+  bool contains_key_hash(PgId id, uint64_t key_hash) const;
 
  private:
   struct Participant {
@@ -34,6 +37,8 @@ class MapChecker {
 
   SimulatedCluster& cluster_;
   absl::flat_hash_map<Epoch, MapPointer> maps_;
+  // As each pool was first seen.
+  std::map<PoolId, PoolInfo> pools_;
   absl::flat_hash_map<const SimulatedMachine*, Participant> participants_;
 };
 

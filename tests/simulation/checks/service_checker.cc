@@ -17,7 +17,8 @@ ServiceChecker::ServiceChecker(CheckedCluster& cluster, SimulatedClient& client,
 Duration ServiceChecker::check_service(Duration duration) {
   const CreatePoolRequest& pool = cluster_.get_options().pool;
   std::map<PgId, std::vector<ObjectName>> names_by_pg;
-  for (int number = 0; names_by_pg.size() < pool.pg_count; ++number) {
+  const uint32_t pg_count = get_pg_count(*cluster_.get_latest_map()->find_pool(pool.name));
+  for (int number = 0; names_by_pg.size() < pg_count; ++number) {
     const ObjectName name{fmt::format("service/{}", number), pool.name};
     names_by_pg.try_emplace(cluster_.locate_key(name.key), 1, name);
   }
@@ -25,7 +26,7 @@ Duration ServiceChecker::check_service(Duration duration) {
     if (name.pool == pool.name) names_by_pg[cluster_.locate_key(name.key)].push_back(name);
   }
   for (auto& [pg, names] : names_by_pg) {
-    tasks_.spawn(check_pg(pg, std::move(names), cluster_.get_time() + duration));
+    tasks_.spawn(check_pg(std::move(names), cluster_.get_time() + duration));
   }
   const bool has_ended = cluster_.run_until([this] { return tasks_.get_task_count() == 0; },
                                             duration + 2 * kPromisedMaxStall);
@@ -34,15 +35,18 @@ Duration ServiceChecker::check_service(Duration duration) {
 }
 
 // Writes the first of `names`. The others may need a holder that is no longer a member.
-Task<void> ServiceChecker::check_pg(PgId pg, std::vector<ObjectName> names, Duration end_time) {
+Task<void> ServiceChecker::check_pg(std::vector<ObjectName> names, Duration end_time) {
   Scheduler& scheduler = cluster_.get_admin_process();
   while (cluster_.get_time() < end_time) {
     const Duration start_time = cluster_.get_time();
     const Duration deadline = start_time + max_stall_;
-    const bool was_covered = is_covered_by_p9(pg);
     const ObjectName read_name = cluster_.get_random().draw_element(names);
-    const Result<void> result =
-        co_await write_and_read(names.front(), read_name, are_shards_covered_by_p9(pg), deadline);
+    // These two differ if the pg has split.
+    const PgId pg = cluster_.locate_key(names.front().key);
+    const PgId read_pg = cluster_.locate_key(read_name.key);
+    const bool was_covered = is_covered_by_p9(pg) && is_covered_by_p9(read_pg);
+    const Result<void> result = co_await write_and_read(
+        names.front(), read_name, are_shards_covered_by_p9(read_pg), deadline);
     if (!result && is_exempt_ && is_exempt_()) {
       RECKON_COUNT_EVENT("simulator_service_exempted");
     } else if (was_covered) {

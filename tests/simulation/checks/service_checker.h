@@ -26,7 +26,7 @@ class ServiceChecker {
   Duration check_service(Duration duration);
 
  private:
-  Task<void> check_pg(PgId pg, std::vector<ObjectName> names, Duration end_time);
+  Task<void> check_pg(std::vector<ObjectName> names, Duration end_time);
   Task<Result<void>> write_and_read(ObjectName written_name, ObjectName read_name,
                                     bool reads_content, Duration deadline);
   bool is_covered_by_p9(PgId pg) const;

@@ -25,10 +25,12 @@ SlotTablePointer find_known_table(const SimulatedNode& node, PgId pg) {
   return node.get_storage_node()->get_pg_host()->get_context().slot_tables.find_table(pg);
 }
 
+PgId get_root(PgId id) { return id.get_split_depth() == 0 ? id : get_root(id.get_parent()); }
+
 }  // namespace
 
-ShardChecker::ShardChecker(SimulatedCluster& cluster, LogChecker& log)
-    : cluster_(cluster), log_(log) {
+ShardChecker::ShardChecker(SimulatedCluster& cluster, const MapChecker& maps, LogChecker& log)
+    : cluster_(cluster), maps_(maps), log_(log) {
   cluster.set_shard_observer(this);
   log.set_locator_observer(std::bind_front(&ShardChecker::check_proposal, this));
   cluster.get_network().add_frame_observer(std::bind_front(&ShardChecker::observe_frame, this));
@@ -50,7 +52,7 @@ void ShardChecker::record_start(SimulatedNode& node) {
   if (!node.get_store()->get_shards().list_sets().empty()) {
     StoreCopy copy(node.get_disk().take_snapshot(), node.get_store_options());
     for (const auto& [set, shard] : copy.list_shards()) {
-      if (!shard.is_corrupt) disk.sets[set].insert(shard.id);
+      if (!shard.is_corrupt) add_shard(node, disk, set, {shard.id, shard.key_hash});
     }
   }
   const DiskShards previous = std::exchange(disks_[node.get_id()], disk);
@@ -62,28 +64,42 @@ void ShardChecker::record_start(SimulatedNode& node) {
   }
 }
 
-void ShardChecker::record_write(SimulatedNode& node, PgId set, ShardId id) {
-  disks_.at(node.get_id()).sets[set].insert(id);
+void ShardChecker::record_write(SimulatedNode& node, PgId set, ShardId id, uint64_t key_hash) {
+  add_shard(node, disks_.at(node.get_id()), set, {id, key_hash});
+}
+
+void ShardChecker::add_shard(const SimulatedNode& node, DiskShards& disk, PgId set,
+                             KeyedShard shard) const {
+  RECKON_ASSERT(set.get_split_depth() == 0 || maps_.contains_key_hash(set, shard.second),
+                "P1: set {} of {} has version {} of another pg", set, node.get_name(),
+                shard.first.version);
+  disk.sets[get_root(set)].insert(shard);
 }
 
 void ShardChecker::record_removal(SimulatedNode& node, PgId set, std::optional<ShardId> id) {
-  std::map<PgId, std::set<ShardId>>& sets = disks_.at(node.get_id()).sets;
-  if (id) {
-    sets[set].erase(*id);
-    return check_erasure(node, set.get_replica_pg(), *id);
-  }
-  sets.erase(set);
+  std::erase_if(disks_.at(node.get_id()).sets[get_root(set)], [&](const KeyedShard& shard) {
+    return shard.first == id.value_or(shard.first) &&
+           (set.get_split_depth() == 0 || maps_.contains_key_hash(set, shard.second));
+  });
+  if (id) return check_erasure(node, set.get_replica_pg(), *id);
   if (node.get_map()->get_settings().is_pool_deleted(set.pool)) deleted_pools_.insert(set.pool);
   check_locators(set.get_replica_pg());
 }
 
+const SlotTable& ShardChecker::get_table(PgId pg) {
+  const SlotTable& table = tables_[pg];
+  if (pg.get_split_depth() == 0) return table;
+  const SlotTable& inherited = get_table(pg.get_parent());
+  return inherited.version > table.version ? inherited : table;
+}
+
 void ShardChecker::record_table(PgId pg, const SlotTable& table) {
-  SlotTable& known = tables_[pg];
+  const SlotTable& known = get_table(pg);
   RECKON_ASSERT(table.version != known.version || table == known,
                 "the slot table of pg {} has two contents at version {}", pg, table.version);
   if (table.version <= known.version) return;
   check_placement(pg, table);
-  known = table;
+  tables_[pg] = table;
   check_locators(pg);
 }
 
@@ -161,14 +177,17 @@ void ShardChecker::check_erasure(const SimulatedNode& node, PgId pg, ShardId id)
 void ShardChecker::check_locators(PgId pg) {
   if (allows_data_loss_ || deleted_pools_.contains(pg.pool)) return;
   log_.collect_commits();
-  for (const ObjectInfo& info : std::views::values(log_.get_latest_rows(pg))) {
-    if (info.is_coded() && !info.is_disputed) check_locator(pg, ShardId::from_locator(info));
+  for (const PgId leaf : log_.list_leaves(pg)) {
+    for (const ObjectInfo& info : std::views::values(log_.get_latest_rows(leaf))) {
+      if (info.is_coded() && !info.is_disputed) check_locator(leaf, ShardId::from_locator(info));
+    }
   }
 }
 
 void ShardChecker::check_locator(PgId pg, ShardId id) {
   RECKON_COUNT_EVENT("simulator_locator_checked");
-  const SlotTable& table = tables_.at(pg);
+  const SlotTable& table = get_table(pg);
+  RECKON_ASSERT(table.version > 0, "pg {} has a locator but no slot table", pg);
   const SlotSet slots = list_intact_slots(pg, table, id);
   RECKON_ASSERT(slots.count() >= table.profile.data_count,
                 "P1: version {} of pg {} has only {} shards on the holders of table version {}",
@@ -189,8 +208,11 @@ SlotSet ShardChecker::list_intact_slots(PgId pg, const SlotTable& table, ShardId
     slots[index] = std::ranges::any_of(table.slots[index].holders, [&](const SlotHolder& holder) {
       if (is_damaged(holder)) return false;
       const auto& sets = disks_.at(holder.node_id).sets;
-      const auto set = sets.find(pg.get_shard_set(index));
-      return set != sets.end() && set->second.contains(id);
+      const auto set = sets.find(get_root(pg).get_shard_set(index));
+      if (set == sets.end()) return false;
+      return std::any_of(
+          set->second.lower_bound({id, 0}), set->second.upper_bound({id, UINT64_MAX}),
+          [&](const KeyedShard& shard) { return maps_.contains_key_hash(pg, shard.second); });
     });
   }
   return slots;

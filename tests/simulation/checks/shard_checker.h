@@ -16,22 +16,28 @@ namespace reckon::simulation {
 //   - A table version has one content, even across cold starts of the monitors.
 class ShardChecker final : private ShardObserver {
  public:
-  ShardChecker(SimulatedCluster& cluster, LogChecker& log);
+  ShardChecker(SimulatedCluster& cluster, const MapChecker& maps, LogChecker& log);
 
   // For a test that destroys more shards than a record has parity.
   void allow_data_loss() { allows_data_loss_ = true; }
 
  private:
-  // What one node's disk has, by shard set.
+  // A shard and its key hash. Sibling pgs use the same versions.
+  using KeyedShard = std::pair<ShardId, uint64_t>;
+
+  // What one node's disk has, by the shard set of split depth 0, so that a split changes nothing.
   struct DiskShards {
     StoreId store_id;
-    std::map<PgId, std::set<ShardId>> sets;
+    std::map<PgId, std::set<KeyedShard>> sets;
   };
 
   void record_start(SimulatedNode& node) override;
-  void record_write(SimulatedNode& node, PgId set, ShardId id) override;
+  void record_write(SimulatedNode& node, PgId set, ShardId id, uint64_t key_hash) override;
   void record_removal(SimulatedNode& node, PgId set, std::optional<ShardId> id) override;
   void record_table(PgId pg, const SlotTable& table);
+  // Returns the latest table of `pg` or an ancestor, or one of version 0.
+  const SlotTable& get_table(PgId pg);
+  void add_shard(const SimulatedNode& node, DiskShards& disk, PgId set, KeyedShard shard) const;
   void observe_frame(const SentFrame& sent);
 
   // Returns the members that still run in `activation`, if it is the pg's latest.
@@ -47,6 +53,7 @@ class ShardChecker final : private ShardObserver {
   bool is_damaged(const SlotHolder& holder) const;
 
   SimulatedCluster& cluster_;
+  const MapChecker& maps_;
   LogChecker& log_;
   std::map<NodeId, DiskShards> disks_;
   // The latest that the leader has sent.

@@ -31,6 +31,12 @@ Result<StoredObject> StoreCopy::read_object(PgId pg, std::string_view key) {
   return simulation_.wait_for(object);
 }
 
+std::vector<IndexedObject> StoreCopy::list_objects(PgId pg) {
+  const bool has_migrated = simulation_.run_until([&] { return !store_->is_migrating(pg); }, 1h);
+  RECKON_ASSERT(has_migrated, "liveness: the migration of pg {} did not end after a restart", pg);
+  return list_all_objects(*store_, pg);
+}
+
 std::vector<std::pair<PgId, IndexedShard>> StoreCopy::list_shards() {
   std::vector<std::pair<PgId, IndexedShard>> shards;
   if (store_ == nullptr) return shards;
@@ -63,7 +69,7 @@ Result<void> check_disk_integrity(SimulatedNode& node) {
       return make_error(ErrorCode::Corrupt, "a restart of {} would lose part of pg {}",
                         node.get_name(), pg);
     }
-    for (const IndexedObject& object : list_all_objects(*copy.get_store(), pg)) {
+    for (const IndexedObject& object : copy.list_objects(pg)) {
       if (!copy.read_object(pg, object.key)) {
         return make_error(ErrorCode::Corrupt, "sequence {} of pg {} is corrupt on {}",
                           object.info.sequence, pg, node.get_name());

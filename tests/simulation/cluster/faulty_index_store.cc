@@ -1,5 +1,7 @@
 #include "simulation/cluster/faulty_index_store.h"
 
+#include "map/pg_layout.h"
+#include "protocol/stored_key.h"
 #include "store/index/range_digests.h"
 
 namespace reckon::simulation {
@@ -56,6 +58,22 @@ std::vector<IndexedObject> FaultyIndexStore::list_wrong_scan_rows() const {
 void FaultyIndexStore::drop_pg(PgId pg) {
   std::erase_if(wrong_rows_, [&](const auto& entry) { return entry.first.first == pg; });
   store_.drop_pg(pg);
+}
+
+void FaultyIndexStore::clear_wrong_row(PgId pg, const std::string& key) {
+  std::erase_if(wrong_rows_, [&](const auto& entry) {
+    return entry.first.first.overlaps(pg) && entry.first.second == key;
+  });
+}
+
+void FaultyIndexStore::split_pg(PgId pg, uint32_t pool_pg_count) {
+  const HashRange lower_range = get_hash_range({.pg_count = pool_pg_count}, pg.get_lower_child());
+  for (auto& [id, row] : std::exchange(wrong_rows_, {})) {
+    const bool is_lower = lower_range.contains(get_key_hash(id.second));
+    const PgId child = is_lower ? pg.get_lower_child() : pg.get_upper_child();
+    wrong_rows_[{id.first == pg ? child : id.first, id.second}] = std::move(row);
+  }
+  store_.split_pg(pg, pool_pg_count);
 }
 
 void FaultyIndexStore::insert_copy(PgId pg, StoredObject object) {

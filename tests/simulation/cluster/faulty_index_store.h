@@ -19,9 +19,11 @@ class FaultyIndexStore final : public Store {
   // Returns `object` for its key, until the store is given the current version again or a later
   // one. With the default `object.info`, the row is missing.
   void set_wrong_row(PgId pg, StoredObject object, IndexFaultScope scope);
-  void clear_wrong_row(PgId pg, const std::string& key) { wrong_rows_.erase({pg, key}); }
+  // `pg` may have split since.
+  void clear_wrong_row(PgId pg, const std::string& key);
 
   void drop_pg(PgId pg) override;
+  void split_pg(PgId pg, uint32_t pool_pg_count) override;
   void insert_copy(PgId pg, StoredObject object) override;
   ObjectInfo find_object(PgId pg, std::string_view key) override;
   void read_object(PgId pg, std::string_view key, ByteRange range,
@@ -44,7 +46,6 @@ class FaultyIndexStore final : public Store {
   Duration get_write_delay() const override { return store_.get_write_delay(); }
   std::vector<PgId> list_pgs() const override { return store_.list_pgs(); }
   const ReplicaState& get_replica(PgId pg) const override { return store_.get_replica(pg); }
-  void split_pg(PgId pg, uint32_t pool_pg_count) override { store_.split_pg(pg, pool_pg_count); }
   std::optional<PgId> find_ancestor(PgId pg) const override { return store_.find_ancestor(pg); }
   bool has_descendant(PgId pg) const override { return store_.has_descendant(pg); }
   bool is_migrating(PgId pg) const override { return store_.is_migrating(pg); }

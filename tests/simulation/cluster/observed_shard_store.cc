@@ -1,5 +1,9 @@
 #include "simulation/cluster/observed_shard_store.h"
 
+#include "map/pg_layout.h"
+#include "protocol/stored_key.h"
+#include "simulation/cluster/simulated_server.h"
+
 namespace reckon::simulation {
 
 // The write becomes durable even if its caller is cancelled.
@@ -10,10 +14,11 @@ Task<Result<uint64_t>> ObservedShardStore::write_shard(PgId set, Shard shard) {
 
 Task<Result<uint64_t>> ObservedShardStore::observe_write(PgId set, Shard shard) {
   const ShardId id = shard.header.get_id();
-  const auto write = pending_writes_.insert(pending_writes_.end(), {set, id});
+  const uint64_t key_hash = get_key_hash(shard.header.key);
+  const auto write = pending_writes_.insert(pending_writes_.end(), {set, id, key_hash});
   const Result<uint64_t> content_hash = co_await shards_.write_shard(set, std::move(shard));
   if (observer_ && content_hash && *content_hash == id.content_hash && !write->is_removed) {
-    observer_->record_write(node_, set, id);
+    observer_->record_write(node_, set, id, key_hash);
   }
   pending_writes_.erase(write);
   co_return content_hash;
@@ -31,7 +36,12 @@ Task<void> ObservedShardStore::drop_set(PgId set) {
 
 void ObservedShardStore::record_removal(PgId set, std::optional<ShardId> id) {
   for (PendingWrite& write : pending_writes_) {
-    write.is_removed |= write.set == set && write.id == id.value_or(write.id);
+    // The set may have split since the write began.
+    const MapPointer map = node_.get_map();
+    const PoolInfo* const pool = map ? map->find_pool(set.pool) : nullptr;
+    const bool is_in_set =
+        write.set.overlaps(set) && (!pool || get_hash_range(*pool, set).contains(write.key_hash));
+    write.is_removed |= is_in_set && write.id == id.value_or(write.id);
   }
   if (observer_) observer_->record_removal(node_, set, id);
 }

@@ -17,7 +17,7 @@ class ShardObserver {
   // The node has opened its store.
   virtual void record_start(SimulatedNode& node) = 0;
   // The store has reported the shard as durable.
-  virtual void record_write(SimulatedNode& node, PgId set, ShardId id) = 0;
+  virtual void record_write(SimulatedNode& node, PgId set, ShardId id, uint64_t key_hash) = 0;
   // The store is about to erase the shard, or without `id` the whole set.
   virtual void record_removal(SimulatedNode& node, PgId set, std::optional<ShardId> id) = 0;
 };
@@ -57,6 +57,7 @@ class ObservedShardStore final : public ShardStore {
   struct PendingWrite {
     PgId set;
     ShardId id;
+    uint64_t key_hash = 0;
     bool is_removed = false;
   };
 

@@ -192,6 +192,7 @@ std::vector<PgId> list_all_pgs(const ClusterMap& map) {
   for (const PoolInfo& pool : map.get_pools()) {
     for (const PgId pg : list_pg_ids(pool)) pgs.push_back(pg);
   }
+  std::ranges::sort(pgs);
   return pgs;
 }
 
