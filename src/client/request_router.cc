@@ -106,24 +106,27 @@ class ReadOperation final : public Operation {
   void read_cached_data(ReadResult head, CachedVersion version, uint64_t length) {
     router_.get_context().record_read_size(length, request_.range.length);
     const uint32_t cache_node_count = head.cache_node_count;
-    read_cache_node(
-        router_, get_location(), cache_node_count,
-        {.key = request_.key, .range = {request_.range.offset, length}, .cached_version = version},
-        get_remaining_time(),
-        [this, self = boost::intrusive_ptr(this), head = std::move(head), length](
-            std::optional<ReadResult> cached, Duration remaining_time) mutable {
-          if (cached) {
-            // A member that omits the data because of `length_limit` may omit the metadata too.
-            head.metadata = std::move(cached->metadata);
-            head.data = std::move(cached->data);
-            return std::exchange(on_done_, nullptr)(std::move(head));
-          }
-          request_.accepts_cache_nodes = false;
-          router_.start_operation(*new ReadOperation(
-              router_, std::move(pool_), get_location(),
-              router_.get_context().scheduler.generate_random(), std::move(request_),
-              {remaining_time, Channel::Bulk}, length, std::move(on_done_)));
-        });
+    read_cache_node(router_, get_location(), cache_node_count,
+                    {.header = request_.header,
+                     .key = request_.key,
+                     .range = {request_.range.offset, length},
+                     .cached_version = version},
+                    get_remaining_time(),
+                    [this, self = boost::intrusive_ptr(this), head = std::move(head), length](
+                        std::optional<ReadResult> cached, Duration remaining_time) mutable {
+                      if (cached) {
+                        // A member that omits the data because of `length_limit` may omit the
+                        // metadata too.
+                        head.metadata = std::move(cached->metadata);
+                        head.data = std::move(cached->data);
+                        return std::exchange(on_done_, nullptr)(std::move(head));
+                      }
+                      request_.accepts_cache_nodes = false;
+                      router_.start_operation(*new ReadOperation(
+                          router_, std::move(pool_), get_location(),
+                          router_.get_context().scheduler.generate_random(), std::move(request_),
+                          {remaining_time, Channel::Bulk}, length, std::move(on_done_)));
+                    });
   }
 
   ReplicaSet get_targets(const RoutingMap& map, PgId pg) const override {
@@ -323,16 +326,19 @@ void RequestRouter::send_read(std::string_view pool, ReadRequest request, CallOp
   const uint64_t key_hash = get_key_hash(request.key);
   if (const uint32_t cache_node_count = get_context().hot_keys.get_cache_node_count(key_hash);
       cache_node_count > 0 && request.range.length > 0 && is_content_chunk_key(request.key)) {
-    return read_cache_node(
-        *this, {pool_info->id, key_hash}, cache_node_count,
-        {.key = request.key, .range = request.range, .cached_version = CachedVersion()},
-        options.timeout,
-        [this, pool = std::string(pool), request, channel = options.channel,
-         on_done = std::move(on_done)](std::optional<ReadResult> cached,
-                                       Duration remaining_time) mutable {
-          if (cached) return on_done(std::move(*cached));
-          read_key(pool, std::move(request), {remaining_time, channel}, std::move(on_done));
-        });
+    return read_cache_node(*this, {pool_info->id, key_hash}, cache_node_count,
+                           {.header = request.header,
+                            .key = request.key,
+                            .range = request.range,
+                            .cached_version = CachedVersion()},
+                           options.timeout,
+                           [this, pool = std::string(pool), request, channel = options.channel,
+                            on_done = std::move(on_done)](std::optional<ReadResult> cached,
+                                                          Duration remaining_time) mutable {
+                             if (cached) return on_done(std::move(*cached));
+                             read_key(pool, std::move(request), {remaining_time, channel},
+                                      std::move(on_done));
+                           });
   }
   request.accepts_cache_nodes = get_key_space(request.key) == KeySpace::Object &&
                                 !request.is_for_fence &&

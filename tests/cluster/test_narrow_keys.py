@@ -6,6 +6,7 @@ import pytest
 
 from harness.gateway import create_credentials, expect_error, get_error_code
 from harness.processes import BUILD_DIRECTORY, ExitCode, run_command, wait_until
+from test_erasure_coding import enable_coding, wait_until_coded
 
 LARGE_CONTENT = os.urandom(3 << 20)
 TENANT_RIGHTS = ("--read=default/own/", "--write=default/own/")
@@ -137,6 +138,21 @@ def test_python_with_narrow_keys(cluster, reckon, python_client, content):
                 call()
     assert python_client.stat("default", "own/a").version == version
     assert list(python_client.list("default")) == ["other", "own/a", "own/b"]
+
+
+def test_narrow_key_reads_coded_objects(start_cluster, reckon):
+    cluster = start_cluster("--racks=7", monitor_count=1, node_count=7)
+    objects = {"own/inline": LARGE_CONTENT[:700_001], "own/chunked": LARGE_CONTENT}
+    with reckon.Client(create_key_config(cluster, "user", *TENANT_RIGHTS, "--no-delete")) as client:
+        for key, content in objects.items():
+            client.put("default", key, content)
+        enable_coding(cluster)
+        wait_until_coded(cluster, objects.values())
+        for key, content in objects.items():
+            with client.open_reader("default", key, offset=1) as reader:
+                assert reader.read() == content[1:]
+            with pytest.raises(reckon.AccessDeniedError):
+                client.put("default", key, LARGE_CONTENT)
 
 
 def test_cpp_client_with_narrow_keys(cluster, monkeypatch):

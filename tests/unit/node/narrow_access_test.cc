@@ -1,6 +1,7 @@
 #include "common/stored_value.h"
 #include "map/placement.h"
 #include "protocol/large_object.h"
+#include "protocol/link_messages.h"
 #include "simulation/runtime/outcome_name.h"
 #include "unit/node/node_fixture.h"
 
@@ -172,6 +173,44 @@ TEST_F(NarrowAccessTest, ReadsOnlyItsOwnChunksAndMarkers) {
   const Result<ReadResult> omitted =
       read_key(foreign_.make_chunk_key(), {.range = {.length_limit = 1}});
   EXPECT_TRUE(!omitted || (omitted->data.empty() && omitted->info.tag.empty()));
+}
+
+TEST_F(NarrowAccessTest, CacheNodeServesOnlyItsOwnChunks) {
+  open_upload(foreign_);
+  open_upload(own_);
+  restart_client(tenant_);
+  const ReadRequest request{.cached_version = CachedVersion()};
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(read_key(own_.make_chunk_key(), request).value().data.view(), "data");
+    EXPECT_EQ(get_outcome(read_key(foreign_.make_chunk_key(), request)), "access_denied");
+  }
+}
+
+TEST_F(NarrowAccessTest, RelayedRequestHasTheRightsOfItsSender) {
+  restart_client(make_test_key(Role::Node));
+  const auto relay_put = [&](const std::string& name) {
+    const EnclosedMessage message{MutateRequest::kType,
+                                  encode(make_request(make_inline_put(name)))};
+    const Future<Result<Bytes>> reply;
+    client_.get_process().get_messenger().call_for_encoded_reply(
+        {kNodeId, machine_.get_address()},
+        ForwardedRequest{archiver_.name, archiver_.secret, message}, {10s}, reply.get_callback());
+    return decode<MutateRequest::Reply>(simulation_.wait_for(reply).value()).value().header.error;
+  };
+  EXPECT_FALSE(relay_put("own/a"));
+  EXPECT_EQ(relay_put("own/a").value().code, ErrorCode::AccessDenied);
+  EXPECT_EQ(relay_put("other").value().code, ErrorCode::AccessDenied);
+}
+
+TEST_F(NarrowAccessTest, PartCannotReferenceForeignChunks) {
+  store_large_object(foreign_);
+  restart_client(tenant_);
+  open_upload(own_);
+  Mutation part{.object = foreign_.make_commit().object};
+  part.object.key = own_.keys.make_part_key(1);
+  part.object.metadata = Bytes::copy_from(kOwnName);
+  ASSERT_EQ(mutate_key(part), "ok");
+  EXPECT_TRUE(read_key(part.object.key, {.content_range = ByteRange()}).value().content.empty());
 }
 
 TEST_F(NarrowAccessTest, ReceiptHasNoDigestOfTheContent) {
