@@ -172,6 +172,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [client-threads](client-threads.md) | Callers run event loops that share one map, ticket and budget | 32 threads get up to 258,000 objects a second, against 48,000 on one loop |
 | [python-binding](python-binding.md) | Blocking calls stay on the caller's thread, and client threads never take the GIL | About 3 us more than C++ for a get, on one core |
 | [revocation](revocation.md) | Gateways hold a lease, revocation waits for each process, and `monitor recover` suspends access | The command names each process that may still grant the key |
+| [narrow-rights](narrow-rights.md) | Nodes check the name in each stored record, and add conditions to a narrow key's mutations | A forged request reaches no foreign chunk, even with a hash collision |
 | [request-tracking](request-tracking.md) | Count only during `reckon top`, and sample the stages of old requests | 2% of a node's CPU, and up to 3% during `top` |
 
 ## S3 gateway

@@ -37,3 +37,11 @@ Both are from a machine that was also compiling, so they only show the order of 
   tracker, its string copies and its address lookup, and 2.5 and 3.0% during `reckon top`.
 - With 600 local nodes under 2,000 operations a second, `reckon top` took 2.3 s for its 2 s interval and 25 MB,
   and reported 2,007 and 2,030 requests a second. A monitor's first `/targets` took 0.26 s, and later ones 0.01 s.
+
+## Request ids and bulk deletions
+
+A gateway wraps its user's router in one for each S3 request, which puts the request's id into every header. A reader of chunks adds the object's
+name itself, so a copy names its source. The node prints a name only if its hash is that of the stored key.
+
+Only S3 has a message for a bulk deletion; `reckon delete --prefix`, rclone and scripts send single deletes. A flag from the client would miss most of those,
+so each node sums up what it executes. The threshold is 2 objects, because 10,000 deletions are fewer than 3 for each of 3,840 nodes.

@@ -11,7 +11,7 @@ std::vector<std::string> list_scopes(const AccessKey& key, bool NarrowRights::* 
   std::vector<std::string> scopes;
   if (key.role == Role::Admin || key.role == Role::Gateway) scopes.emplace_back("*");
   for (const NarrowRights& rights : key.list_rights()) {
-    // Before release 0.4, a right could have a prefix in its pool name, where it grants nothing.
+    // An early release accepted a prefix in the name of the pool, where it grants nothing.
     const bool names_pool = rights.pool_name.find('/') == std::string::npos;
     if (rights.*right && names_pool) scopes.push_back(rights.format_scope());
   }

@@ -138,6 +138,7 @@ TEST_F(NarrowAccessTest, ObjectsOutsideThePrefixAreDenied) {
   EXPECT_EQ(mutate_key({.object = {"oown/a"}}), "ok");
 
   EXPECT_EQ(mutate_key(make_inline_put("owner")), "access_denied");
+  EXPECT_EQ(mutate_key(make_inline_put("absent")), "access_denied");
   EXPECT_EQ(mutate_key({.object = {"oowner"}}), "access_denied");
   EXPECT_EQ(get_outcome(read_key("oowner")), "access_denied");
   EXPECT_EQ(get_outcome(read_key("oowner", {.cached_version = CachedVersion()})), "access_denied");
@@ -274,6 +275,15 @@ TEST_F(NarrowAccessTest, CannotChangeAForeignUpload) {
   mixed.companions = {own_.make_marker().object};
   EXPECT_EQ(mutate_key(mixed), "access_denied");
   expect_intact_chunk(foreign_);
+}
+
+TEST_F(NarrowAccessTest, CreatorLosesItsUploadWithItsPrefix) {
+  Mutation marker = foreign_.make_marker();
+  marker.object.data =
+      encode_stored(UploadMarker{.object_name = kForeignName, .creator_name = tenant_.name});
+  ASSERT_EQ(mutate_key(marker), "ok");
+  restart_client(tenant_);
+  EXPECT_EQ(mutate_key({.object = {foreign_.make_chunk_key()}}), "access_denied");
 }
 
 TEST_F(NarrowAccessTest, RecordsHaveTheNameOfTheirMarker) {
