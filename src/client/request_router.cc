@@ -106,11 +106,11 @@ class ReadOperation final : public Operation {
   void read_cached_data(ReadResult head, CachedVersion version, uint64_t length) {
     router_.get_context().record_read_size(length, request_.range.length);
     const uint32_t cache_node_count = head.cache_node_count;
-    read_cache_node(router_, get_location(), cache_node_count,
-                    {.header = request_.header,
-                     .key = request_.key,
-                     .range = {request_.range.offset, length},
-                     .cached_version = version},
+    ReadRequest request{.header = request_.header,
+                        .key = request_.key,
+                        .range = {request_.range.offset, length},
+                        .cached_version = version};
+    read_cache_node(router_, get_location(), cache_node_count, std::move(request),
                     get_remaining_time(),
                     [this, self = boost::intrusive_ptr(this), head = std::move(head), length](
                         std::optional<ReadResult> cached, Duration remaining_time) mutable {

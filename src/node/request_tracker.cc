@@ -126,7 +126,6 @@ void RequestTracker::log_slow_request(const Trace& trace, bool has_succeeded) {
   }
   std::string details = trace.slow_peer ? fmt::format("peer=node-{} ", *trace.slow_peer) : "";
   details += has_succeeded ? "result=ok" : "result=error";
-  if (trace.trace_id != 0) details += fmt::format(" id={:016X}", trace.trace_id);
   if (const PoolInfo* const pool = maps_.get_map()->find_pool(trace.pool)) {
     details += fmt::format(" pool={:?}", pool->name);
     if (trace.operation != Operation::List) {
@@ -134,6 +133,7 @@ void RequestTracker::log_slow_request(const Trace& trace, bool has_succeeded) {
                              format_object_fields(trace.stored_key, trace.object_name));
     }
   }
+  if (trace.trace_id != 0) details += fmt::format(" id={:016X}", trace.trace_id);
   const RequestOrigin& origin = trace.origin;
   const std::string address = fmt::format("{}{}", origin.is_proxy ? "via:" : "",
                                           origin.ip ? origin.format_address() : "unknown");

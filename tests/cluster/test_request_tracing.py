@@ -21,7 +21,7 @@ def test_slow_chunks_and_parts_name_their_s3_request(start_cluster):
 
     def find_records(response, operation):
         request_id = response["ResponseMetadata"]["RequestId"]
-        return set(re.findall(rf"operation={operation} .* id={request_id} .* (object=.*) suppr",
+        return set(re.findall(rf"operation={operation} .* (object=.*) id={request_id} ",
                               read_node_logs(cluster)))
 
     cluster = start_cluster("--set=node.slow_request_threshold=0s", monitor_count=1, node_count=1)
