@@ -31,6 +31,7 @@ bool is_edit_request(const S3Request& request) {
 
 bool is_plain_request(const S3Request& request) {
   const HttpRequest& http = request.http;
+  if (http.method == "PUT" && !request.may_overwrite()) return false;
   return !http.headers.contains("if-match") && !http.headers.contains("if-none-match") &&
          !http.target.query.contains("uploadId") && !is_edit_request(request);
 }
