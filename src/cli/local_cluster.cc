@@ -94,8 +94,10 @@ Result<void> check_nodes_joined(AdminConnection& admin, const std::vector<LocalD
 }
 
 Result<void> create_default_pool(AdminConnection& admin, const LocalLayout& layout) {
-  CreatePoolRequest request{
-      .name = "default", .pg_count = layout.pg_count, .uses_default_failure_domain = true};
+  CreatePoolRequest request{.name = "default",
+                            .pg_count = layout.pg_count,
+                            .uses_default_failure_domain = true,
+                            .starts_at_full_size = true};
   request.replica_count = std::min<size_t>(request.replica_count, layout.node_racks.size());
   const std::set racks(layout.node_racks.begin(), layout.node_racks.end());
   if (racks.size() < request.replica_count) request.failure_domain = FailureDomain::Host;

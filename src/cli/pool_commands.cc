@@ -24,6 +24,7 @@ struct CodingArguments {
 struct CreateArguments : AdminArguments {
   std::string name;
   std::optional<uint32_t> pg_count;
+  std::optional<std::string> autoscaling;
   uint32_t replica_count = 3;
   std::optional<std::string> failure_domain;
   CodingArguments coding;
@@ -49,6 +50,17 @@ struct DeleteArguments : AdminArguments {
 FailureDomain parse_failure_domain(std::string_view name) {
   if (name == "zone") return FailureDomain::Zone;
   return name == "rack" ? FailureDomain::Rack : FailureDomain::Host;
+}
+
+std::optional<bool> parse_switch(const std::optional<std::string>& text) {
+  return text ? std::optional(text == "on") : std::nullopt;
+}
+
+void add_autoscale_option(Command command, std::optional<std::string>& text) {
+  command
+      .add_option("--autoscale", text,
+                  "Split the pgs as the pool's data, its load or the cluster grows")
+      .set_choices({"on", "off"});
 }
 
 Option add_failure_domain_option(Command command, std::optional<std::string>& name,
@@ -114,13 +126,16 @@ Result<void> run_pool_create(AdminConnection& admin, const CreateArguments& argu
   }
   const auto coding = build_coding_change(admin, arguments.coding);
   RECKON_RETURN_IF_ERROR(coding);
+  const std::optional<bool> is_autoscaled = parse_switch(arguments.autoscaling);
+  if (is_autoscaled == true) RECKON_RETURN_IF_ERROR(check_leader_can_split(admin));
   const Result<PoolInfo> pool =
       admin.call_leader(CreatePoolRequest{.name = arguments.name,
                                           .pg_count = arguments.pg_count.value_or(0),
                                           .replica_count = arguments.replica_count,
                                           .failure_domain = domain,
                                           .uses_default_failure_domain = !arguments.failure_domain,
-                                          .coding = *coding});
+                                          .coding = *coding,
+                                          .is_autoscaled = is_autoscaled});
   RECKON_RETURN_IF_ERROR(pool);
   if (arguments.prints_json) {
     print_json(make_pool_json(*pool));
@@ -204,7 +219,7 @@ Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments)
                       "no setting to change; see `reckon pool set --help`");
   }
   UpdatePoolRequest request;
-  if (arguments.protection) request.is_protected = arguments.protection == "on";
+  request.is_protected = parse_switch(arguments.protection);
   RECKON_RETURN_IF_ERROR(parse_setting(arguments.quota, parse_size, request.quota_bytes));
   const auto coding = build_coding_change(admin, arguments.coding);
   RECKON_RETURN_IF_ERROR(coding);
@@ -218,7 +233,7 @@ Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments)
   request.replica_count = arguments.replica_count;
   RECKON_RETURN_IF_ERROR(check_conversion(admin, arguments, *current, request));
   request.pg_count = arguments.pg_count;
-  if (arguments.autoscaling) request.is_autoscaled = arguments.autoscaling == "on";
+  request.is_autoscaled = parse_switch(arguments.autoscaling);
   if (request.is_autoscaled == true ||
       request.pg_count.value_or(get_target_pg_count(*current)) != get_target_pg_count(*current)) {
     RECKON_RETURN_IF_ERROR(check_leader_can_split(admin));
@@ -263,9 +278,7 @@ void add_set_command(Command pool) {
                  "Split the pgs, in the background, until there are this many; a power of two. It "
                  "turns autoscaling off, and cannot be undone")
       .set_range(1, kMaxPgCount);
-  set.add_option("--autoscale", arguments.autoscaling,
-                 "Split the pgs as the pool's data, its load or the cluster grows")
-      .set_choices({"on", "off"});
+  add_autoscale_option(set, arguments.autoscaling);
   set.add_option("--replicas", arguments.replica_count,
                  "Add or delete copies, in the background, until each object has this many")
       .set_range(1, kMaxReplicaCount);
@@ -285,8 +298,9 @@ void add_create_command(Command pool) {
   create.add_option("NAME", arguments.name, "Letters, digits, '-', '_' and '.'").set_required();
   create
       .add_option("--pgs", arguments.pg_count,
-                  "Placement group count, a power of two; by default 32 to 64 for each node")
+                  "Placement group count, a power of two. Without it, the pool is autoscaled")
       .set_range(1, kMaxPgCount);
+  add_autoscale_option(create, arguments.autoscaling);
   create.add_option("--replicas", arguments.replica_count, "Copies of each object")
       .set_range(1, kMaxReplicaCount);
   add_failure_domain_option(

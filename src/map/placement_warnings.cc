@@ -52,16 +52,16 @@ std::optional<std::string> describe_undersized_pools(const ClusterMap& map) {
   if (node_count < kMinNodeCount) return std::nullopt;
   std::vector<std::string_view> names;
   for (const PoolInfo& pool : map.get_pools()) {
-    if (pool.quota_bytes == 0 && pool.phase == PoolPhase::Active &&
-        get_pg_count(pool) * pool.replica_count < kMinReplicasPerNode * node_count) {
+    if (pool.quota_bytes == 0 && !pool.is_autoscaled && pool.phase == PoolPhase::Active &&
+        get_target_pg_count(pool) * pool.replica_count < kMinReplicasPerNode * node_count) {
       names.push_back(pool.name);
     }
   }
   if (names.empty()) return std::nullopt;
   return fmt::format(
-      "{} too few pgs for {} nodes, so data and load are uneven; create a pool with the "
-      "default pg count, or set a quota if the data will stay small",
-      describe_pools(names), node_count);
+      "{} too few pgs for {} nodes, so data and load are uneven; run `reckon pool set {} "
+      "--autoscale on`, or set a quota if the data will stay small",
+      describe_pools(names), node_count, names.front());
 }
 
 }  // namespace reckon

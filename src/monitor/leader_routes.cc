@@ -75,6 +75,7 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<ReadSlotTablesRequest>({Role::Node}, &Leadership::slots);
   add_route<UpdateSlotTableRequest>({Role::Node}, &Leadership::slots);
   add_route<CheckCommitRequest>({Role::Node}, &Leadership::commits);
+  add_route<ReportPoolActivityRequest>({Role::Node}, &Leadership::autoscaler);
 
   add_route<GetStatusRequest>({Role::Admin}, &Leadership::status);
   add_route<ReadMapRequest>({Role::Admin}, &Leadership::status);

@@ -9,6 +9,7 @@
 #include "monitor/admin/status_service.h"
 #include "monitor/liveness/registration_service.h"
 #include "monitor/pg_records/pg_record_service.h"
+#include "monitor/pools/autoscaler.h"
 #include "monitor/pools/pool_admin_service.h"
 #include "monitor/pools/pool_converter.h"
 #include "monitor/pools/pool_splitter.h"
@@ -34,9 +35,10 @@ struct Leadership {
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
         pool_converter(context, edits, confirmer, liveness),
         splitter(context, edits, confirmer, returns, liveness),
+        autoscaler(context, changes, liveness),
         pg_resets(context, changes),
-        status(context, liveness, returns, commits, pool_deleter, pool_admin.get_quotas(),
-               splitter),
+        status(context, liveness, returns, commits, pool_deleter, pool_admin.get_quotas(), splitter,
+               autoscaler),
         node_admin(context, changes, liveness),
         cluster_admin(context, changes),
         feature_levels(context, changes),
@@ -58,6 +60,7 @@ struct Leadership {
   PoolDeleter pool_deleter;
   PoolConverter pool_converter;
   PoolSplitter splitter;
+  Autoscaler autoscaler;
   PgResetService pg_resets;
   StatusService status;
   NodeAdminService node_admin;

@@ -54,6 +54,8 @@ struct SplitOptions {
   Duration batch_interval = 100ms;
   // Bounds the time for which one batch holds the loop of the leader or of a node.
   uint32_t max_batch_size = 2048;
+  // How often the leader compares the activity of autoscaled pools with their pg counts.
+  Duration autoscale_interval = 1s;
 };
 
 struct MonitorOptions {

@@ -31,6 +31,7 @@ class ClientService {
 
   const ClientStatistics& get_statistics() const { return statistics_; }
   // Call this several times a second after attach_pg_host(), for the logs of requests.
+  PoolLoads take_pool_loads() { return tracker_.take_pool_loads(); }
   void sample_request_stages() {
     tracker_.sample_stages(*pg_host_, scheduler_.get_time());
     deletion_log_.write_due_records(scheduler_.get_time());

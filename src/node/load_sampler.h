@@ -6,6 +6,8 @@
 
 namespace reckon {
 
+using PoolLoads = absl::flat_hash_map<PoolId, LoadCounters>;
+
 // Adds up requests by key, pool and client, in bounded memory.
 class LoadTable {
  public:
@@ -21,11 +23,11 @@ class LoadTable {
  private:
   LoadCounters total_;
   absl::flat_hash_map<std::string, LoadCounters> keys_;
-  absl::flat_hash_map<PoolId, LoadCounters> pools_;
+  PoolLoads pools_;
   absl::flat_hash_map<RequestOrigin, LoadCounters> clients_;
 };
 
-// Serves SampleLoadRequest. It counts nothing while no such request is in progress.
+// Serves SampleLoadRequest. While no such request is in progress, it counts only by pool.
 class LoadSampler {
  public:
   static constexpr size_t kMaxSampleCount = 16;
@@ -34,7 +36,11 @@ class LoadSampler {
 
   void record_request(const RequestOrigin& origin, PoolId pool, const LoadCounters& counters) {
     for (Sample& sample : samples_) sample.table.add_request(origin, pool, counters);
+    if (counters.error_count == 0) pool_loads_[pool] += counters;
   }
+
+  // Returns the requests that have succeeded since the previous call.
+  PoolLoads take_pool_loads() { return std::exchange(pool_loads_, {}); }
 
  private:
   struct Sample {
@@ -49,6 +55,7 @@ class LoadSampler {
 
   Scheduler& scheduler_;
   std::list<Sample> samples_;
+  PoolLoads pool_loads_;
 };
 
 }  // namespace reckon

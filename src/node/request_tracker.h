@@ -79,6 +79,8 @@ class RequestTracker {
   // for.
   void sample_stages(const PgHost& pg_host, MonotonicTime time);
 
+  PoolLoads take_pool_loads() { return sampler_.take_pool_loads(); }
+
  private:
   void log_slow_request(const Trace& trace, bool has_succeeded);
 

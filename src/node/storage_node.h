@@ -7,6 +7,7 @@
 #include "node/feature_level_file.h"
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
+#include "node/pool_activity_reporter.h"
 #include "node/request_floor_tracker.h"
 #include "node/self_test.h"
 #include "node/stall_meter.h"
@@ -125,6 +126,8 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   HeartbeatSender heartbeats_;
   ClientService clients_;
   DatagramService datagrams_{options_, messenger_, maps_, clock_, keys_};
+  PoolActivityReporter activity_reporter_{options_.node_id, scheduler_, store_, maps_,
+                                          clients_,         monitors_};
   std::unique_ptr<PgHost> pg_host_;
   CommitTimeFile commit_time_file_{file_system_, options_.monotonic_clock_id};
   std::optional<ChunkCollector> chunk_collector_;

@@ -41,7 +41,7 @@ struct CreatePoolRequest {
   using Reply = PoolInfo;
 
   std::string name;
-  // 0 lets the leader choose by the node count, and matches an existing pool of any pg count.
+  // 0 lets the leader choose, and matches an existing pool of any pg count.
   uint32_t pg_count = 0;
   uint32_t replica_count = 3;
   FailureDomain failure_domain = FailureDomain::Rack;
@@ -55,6 +55,8 @@ struct CreatePoolRequest {
   // If absent, a pool without a `pg_count` is autoscaled where the cluster may split pgs, and an
   // existing pool of either setting matches.
   std::optional<bool> is_autoscaled;
+  // Without a `pg_count`, even an autoscaled pool starts with enough pgs for all nodes.
+  bool starts_at_full_size = false;
 };
 
 // Succeeds once no node can serve the pool and its name is free. Fails with ConditionFailed if the

@@ -244,7 +244,7 @@ std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const
 StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness,
                              const ReturnConfirmer& returns, const CommitChecker& commits,
                              const PoolDeleter& pool_deleter, const QuotaEnforcer& quotas,
-                             const PoolSplitter& splitter)
+                             const PoolSplitter& splitter, const Autoscaler& autoscaler)
     : context_(context),
       liveness_(liveness),
       returns_(returns),
@@ -252,6 +252,7 @@ StatusService::StatusService(const MonitorContext& context, const LivenessServic
       pool_deleter_(pool_deleter),
       quotas_(quotas),
       splitter_(splitter),
+      autoscaler_(autoscaler),
       status_scans_(context,
                     [this](const auto& /*request*/, MonotonicTime arrival_time) {
                       return build_status(arrival_time);
@@ -318,6 +319,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
   std::ranges::copy(list_slow_node_warnings(context_.state, *map),
                     std::back_inserter(status.warnings));
   std::ranges::copy(list_operator_tasks(context_.state, *map), std::back_inserter(status.warnings));
+  std::ranges::copy(autoscaler_.list_warnings(), std::back_inserter(status.warnings));
   std::ranges::copy(splitter_.describe_progress(), std::back_inserter(status.warnings));
   co_return status;
 }

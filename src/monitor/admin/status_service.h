@@ -3,6 +3,7 @@
 #include "monitor/admin/scan_queue.h"
 #include "monitor/liveness/liveness_service.h"
 #include "monitor/pg_records/pg_health.h"
+#include "monitor/pools/autoscaler.h"
 #include "monitor/pools/pool_deleter.h"
 #include "monitor/pools/pool_splitter.h"
 #include "monitor/pools/quota_enforcer.h"
@@ -19,7 +20,7 @@ class StatusService {
   StatusService(const MonitorContext& context, const LivenessService& liveness,
                 const ReturnConfirmer& returns, const CommitChecker& commits,
                 const PoolDeleter& pool_deleter, const QuotaEnforcer& quotas,
-                const PoolSplitter& splitter);
+                const PoolSplitter& splitter, const Autoscaler& autoscaler);
 
   Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
   Task<Result<MapUpdate>> handle_request(ReadMapRequest request);
@@ -58,6 +59,7 @@ class StatusService {
   const PoolDeleter& pool_deleter_;
   const QuotaEnforcer& quotas_;
   const PoolSplitter& splitter_;
+  const Autoscaler& autoscaler_;
   std::optional<ClusterStatus> recent_status_;
   ScanQueue<GetStatusRequest> status_scans_;
   ScanQueue<ListNodesRequest> node_list_scans_;

@@ -80,4 +80,16 @@ uint64_t estimate_pgs_per_node(const ClusterMap& map, std::span<const PoolInfo> 
   return std::llround(total_count);
 }
 
+Result<void> check_pg_limit(const ClusterMap& map, std::vector<PoolInfo> pools,
+                            const PoolInfo& new_pool) {
+  std::erase_if(pools, [&](const PoolInfo& pool) { return pool.name == new_pool.name; });
+  pools.push_back(new_pool);
+  const uint64_t pgs_per_node = estimate_pgs_per_node(map, pools);
+  if (pgs_per_node <= kMaxPgsPerNode) return {};
+  return make_error(ErrorCode::NoSpace,
+                    "with the {} pgs of pool {:?}, a storage node would have {} pgs; the limit is "
+                    "{}. Use fewer pgs, delete pools or add nodes",
+                    get_target_pg_count(new_pool), new_pool.name, pgs_per_node, kMaxPgsPerNode);
+}
+
 }  // namespace reckon

@@ -11,4 +11,9 @@ inline constexpr uint64_t kMaxPgsPerNode = 40'000;
 // such a node, the first one to join would get every pg.
 uint64_t estimate_pgs_per_node(const ClusterMap& map, std::span<const PoolInfo> pools);
 
+// Fails with NoSpace if `pools` exceed kMaxPgsPerNode once `new_pool` is added, or has replaced the
+// one of its name.
+Result<void> check_pg_limit(const ClusterMap& map, std::vector<PoolInfo> pools,
+                            const PoolInfo& new_pool);
+
 }  // namespace reckon

@@ -1,19 +1,16 @@
 #include "monitor/pools/pool_admin_service.h"
 
-#include <bit>
-
 #include "erasure/profile.h"
 #include "map/replica_count_change.h"
 #include "map/split_rules.h"
 #include "map/zone_rules.h"
+#include "monitor/pools/autoscale_policy.h"
 #include "monitor/pools/pg_limit.h"
 #include "monitor/slots/coding_rules.h"
 #include "monitor/state/names.h"
 
 namespace reckon {
 namespace {
-
-constexpr size_t kMinPgsPerNode = 32;
 
 Result<void> check_active(const StateDraft& draft, const PoolInfo& pool) {
   const auto& buckets = draft.get_cluster_record().buckets.settings;
@@ -23,18 +20,6 @@ Result<void> check_active(const StateDraft& draft, const PoolInfo& pool) {
                     "pool {:?} is being deleted, and its name is reserved until that ends; see "
                     "`reckon status`",
                     pool.name);
-}
-
-Result<void> check_pg_limit(const ClusterMap& map, std::vector<PoolInfo> pools,
-                            const PoolInfo& new_pool) {
-  std::erase_if(pools, [&](const PoolInfo& pool) { return pool.name == new_pool.name; });
-  pools.push_back(new_pool);
-  const uint64_t pgs_per_node = estimate_pgs_per_node(map, pools);
-  if (pgs_per_node <= kMaxPgsPerNode) return {};
-  return make_error(ErrorCode::NoSpace,
-                    "with the {} pgs of pool {:?}, a storage node would have {} pgs; the limit is "
-                    "{}. Use fewer pgs, delete pools or add nodes",
-                    get_target_pg_count(new_pool), new_pool.name, pgs_per_node, kMaxPgsPerNode);
 }
 
 Result<void> set_coding(const StateDraft& draft, PoolInfo& pool,
@@ -67,6 +52,7 @@ Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
                                  set_coding(draft, requested, request.coding) && requested == *pool;
     if (!request.bucket && has_same_coding &&
         (request.pg_count == 0 || get_target_pg_count(*pool) == request.pg_count) &&
+        request.is_autoscaled.value_or(pool->is_autoscaled) == pool->is_autoscaled &&
         get_target_replica_count(*pool) == request.replica_count &&
         (pool->failure_domain == request.failure_domain ||
          (selects_domain && pool->failure_domain == FailureDomain::Zone))) {
@@ -76,14 +62,19 @@ Result<PoolInfo> create_pool(StateDraft& draft, const MonitorContext& context,
   if (request.failure_domain == FailureDomain::Zone) {
     RECKON_RETURN_IF_ERROR(check_accepts_zone_pool(draft.get_map()));
   }
-  const uint32_t default_pg_count =
-      std::bit_ceil(kMinPgsPerNode * std::max<size_t>(map.get_nodes().size(), 2));
+  const Result<void> can_split = check_can_split_pgs(draft.get_map());
+  const bool is_autoscaled = request.is_autoscaled.value_or(request.pg_count == 0 && can_split);
+  if (is_autoscaled) RECKON_RETURN_IF_ERROR(can_split);
+  const uint32_t default_pg_count = is_autoscaled && !request.starts_at_full_size
+                                        ? compute_initial_pg_count(pools.size())
+                                        : compute_full_pg_count(map.get_nodes().size());
   PoolInfo pool{.name = request.name,
                 .pg_count = request.pg_count == 0 ? default_pg_count : request.pg_count,
                 .replica_count = request.replica_count,
                 .failure_domain = selects_domain ? select_default_failure_domain(
                                                        draft.get_map(), request.replica_count)
-                                                 : request.failure_domain};
+                                                 : request.failure_domain,
+                .is_autoscaled = is_autoscaled};
   RECKON_RETURN_IF_ERROR(set_coding(draft, pool, request.coding));
   MapEditor editor = draft.get_map();
   const Result<PoolId> id = editor.create_pool(pool);

@@ -1,0 +1,97 @@
+#include "monitor/pools/autoscale_policy.h"
+
+#include <algorithm>
+#include <bit>
+#include <numbers>
+
+#include "common/units.h"
+#include "map/map_types.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kFullPgsPerNode = 32;
+
+// A smaller pool does not split, whatever its share of the data or load.
+constexpr uint64_t kMinSplitSizeBytes = 64 * kMiB;
+constexpr uint64_t kMinSplitRecordCount = 2000;
+constexpr uint64_t kMinRecordsPerPg = 2;
+
+// A transfer of this size costs about as much as a request.
+constexpr double kBytesPerRequest = 32 * kKiB;
+constexpr double kMinSplitLoad = 100;
+// A pool that has all the load gets this fraction of the full count: 12 to 24 replicas per node.
+constexpr double kLoadFraction = 1.0 / 8;
+// A pool that fills this fraction of the disks gets the full count, whatever the other pools have.
+constexpr double kCapacityFraction = 1.0 / 4;
+
+// Pgs never merge, and a share of the data or load may be temporary. It therefore adds pgs only
+// while all pools together have at most this many times the full count.
+constexpr uint64_t kDataShareBudget = 3;
+constexpr uint64_t kLoadShareBudget = 16;
+
+double compute_load(const PoolActivity& activity) {
+  return static_cast<double>(activity.requests_per_second) +
+         static_cast<double>(activity.bytes_per_second) / kBytesPerRequest;
+}
+
+double compute_share(double part, double total) {
+  return total > 0 ? std::min(1.0, part / total) : 0;
+}
+
+// Rounds to the power of two with the nearest logarithm.
+uint64_t round_pg_count(double count) {
+  return std::bit_floor(static_cast<uint64_t>(count * std::numbers::sqrt2));
+}
+
+}  // namespace
+
+uint32_t compute_full_pg_count(size_t node_count) {
+  return std::min<size_t>(std::bit_ceil(kFullPgsPerNode * std::max<size_t>(node_count, 2)),
+                          kMaxPgCount);
+}
+
+uint32_t compute_initial_pg_count(size_t pool_count) {
+  constexpr size_t kMinCount = 4;
+  constexpr size_t kMaxCount = 32;
+  // The count halves whenever the pool count doubles, from 32 pools on.
+  return std::clamp(std::bit_floor(32 * kMaxCount / (pool_count + 1)), kMinCount, kMaxCount);
+}
+
+PgCountDecision decide_pg_count(uint32_t pg_count, uint32_t replica_count, const PoolActivity& pool,
+                                const ClusterActivity& cluster) {
+  const uint64_t record_count = pool.record_count / replica_count;
+  if (pool.size_bytes / replica_count < kMinSplitSizeBytes && record_count < kMinSplitRecordCount) {
+    return {pg_count};
+  }
+  const uint64_t full_count = compute_full_pg_count(cluster.node_count);
+  const auto scale_count = [&](double fraction) {
+    return std::min(round_pg_count(static_cast<double>(full_count) * fraction),
+                    std::bit_floor(record_count / kMinRecordsPerPg));
+  };
+  const auto limit_count = [&](uint64_t count, uint64_t budget) {
+    const uint64_t max_total = std::min<uint64_t>(budget, kMaxPgCount);
+    const uint64_t other_count = cluster.pg_count - pg_count;
+    return std::min(count, std::bit_floor(max_total - std::min(max_total, other_count)));
+  };
+
+  const auto size_bytes = static_cast<double>(pool.size_bytes);
+  const uint64_t count_for_capacity = scale_count(
+      compute_share(size_bytes, kCapacityFraction * static_cast<double>(cluster.capacity_bytes)));
+  const uint64_t count_for_data =
+      scale_count(std::max(compute_share(size_bytes, static_cast<double>(cluster.total.size_bytes)),
+                           compute_share(static_cast<double>(pool.record_count),
+                                         static_cast<double>(cluster.total.record_count))));
+  const double load = compute_load(pool);
+  const uint64_t count_for_load =
+      load < kMinSplitLoad
+          ? 0
+          : scale_count(kLoadFraction * compute_share(load, compute_load(cluster.total)));
+
+  const uint64_t count = std::max({uint64_t{pg_count}, limit_count(count_for_capacity, kMaxPgCount),
+                                   limit_count(count_for_data, kDataShareBudget * full_count),
+                                   limit_count(count_for_load, kLoadShareBudget * full_count)});
+  return {static_cast<uint32_t>(count), count < std::max(count_for_capacity, count_for_load)};
+}
+
+}  // namespace reckon
