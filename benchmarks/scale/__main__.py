@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from . import costs, flap, operation_cost, overload, stalls, zone
+from . import costs, flap, growth, operation_cost, overload, stalls, zone
 from .options import Options, Report
 
 
@@ -85,6 +85,16 @@ def create_parser() -> argparse.ArgumentParser:
     add_scenario("rolling-restart", stalls.measure_rolling_restart)
     add_scenario("degraded-node", stalls.measure_degraded_node, node_count=24, pg_count=1024,
                  duration_s=60).add_argument("fault", choices=["slow-disk", "packet-loss"])
+
+    parser = add_scenario("growth", growth.measure_growth, rate=5000)
+    parser.add_argument("--autoscale", dest="is_autoscaled", action="store_true",
+                        help="the monitors choose the pg count")
+    parser.add_argument("--small-objects", dest="small_object_count", type=int, default=600_000,
+                        help="objects of 256 bytes, beside those of the load")
+    add_scenario("doubling", growth.measure_doubling, node_count=60, pg_count=1024)
+    add_scenario("bulk-load", growth.measure_bulk_load, client_count=64, rate=5000,
+                 duration_s=60).add_argument("--size", default="16KiB", help="of each object")
+    add_scenario("many-pools", growth.measure_many_pools, duration_s=15)
 
     parser = add_scenario("overload", overload.measure_overload, node_count=6, pg_count=256,
                           object_count=5000, rate=0, duration_s=60, node_core_count=1)

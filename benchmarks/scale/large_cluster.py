@@ -50,6 +50,14 @@ class LargeCluster(RoutedCluster):
         self.run_cli("pool", "create", "default", "--pgs", self.options.pg_count,
                      "--replicas", min(REPLICA_COUNT, len(self.nodes)))
 
+    def add_nodes(self, count: int) -> None:
+        """Starts the next `count` of `options.node_count` nodes, and waits until they join."""
+        end_id = min(len(self.nodes) + count, self.options.node_count)
+        nodes = [Daemon("node", node_id) for node_id in range(len(self.nodes), end_id)]
+        self.start_daemons(nodes)
+        self.wait_until_joined(nodes)
+        self.nodes += nodes
+
     def add_hosts(self) -> None:
         self.network = self.enter_context(create_network())
         for host in [SHARED_HOST, *self.faulty_rack]:
@@ -106,9 +114,11 @@ class LargeCluster(RoutedCluster):
 
 
 @contextmanager
-def start_cluster(options: Options, zone_count: int = 0) -> Iterator[LargeCluster]:
+def start_cluster(options: Options, zone_count: int = 0,
+                  started_node_count: int | None = None) -> Iterator[LargeCluster]:
     """Yields a healthy cluster. Its directory remains only after an exception."""
     with LargeCluster(options, zone_count) as cluster:
+        cluster.nodes = cluster.nodes[:started_node_count]
         cluster.create()
         yield cluster
         cluster.kill_daemons(cluster.daemons)

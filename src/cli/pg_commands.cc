@@ -19,11 +19,16 @@ struct PgResetArguments : AdminArguments {
 // The pool is an id, as in the names that Reckon prints, or else a name.
 Result<PgId> resolve_pg(const ClusterMap& map, std::string_view name) {
   const size_t dot_index = name.rfind('.');
-  uint32_t index = 0;
+  const std::string suffix(name.substr(dot_index + 1));
+  const size_t depth_index = suffix.find('d');
+  uint32_t prefix = 0;
+  uint32_t depth = 0;
   if (dot_index == std::string_view::npos ||
-      !absl::SimpleAtoi(std::string(name.substr(dot_index + 1)), &index)) {
-    return make_error(ErrorCode::InvalidArgument, "{:?} is not of the form POOL.PG, such as 1.17",
-                      name);
+      !absl::SimpleAtoi(suffix.substr(0, depth_index), &prefix) ||
+      (depth_index != std::string::npos &&
+       !absl::SimpleAtoi(suffix.substr(depth_index + 1), &depth))) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "{:?} is not of the form POOL.PG, such as 1.17 or 1.34d1", name);
   }
   const std::string pool_name(name.substr(0, dot_index));
   PoolId id;
@@ -32,8 +37,10 @@ Result<PgId> resolve_pg(const ClusterMap& map, std::string_view name) {
   if (pool == nullptr) {
     return make_error(ErrorCode::PoolNotFound, "pool {:?} does not exist", pool_name);
   }
-  if (const PgId pg{pool->id, index}; has_pg(*pool, pg)) return pg;
-  return make_error(ErrorCode::NotFound, "pool {:?} has no pg {}", pool->name, index);
+  if (prefix < kMaxPgCount && depth <= pool->target_split_depth) {
+    if (const PgId pg = PgId::make(pool->id, prefix, depth); has_pg(*pool, pg)) return pg;
+  }
+  return make_error(ErrorCode::NotFound, "pool {:?} has no pg {}", pool->name, suffix);
 }
 
 Result<void> run_pg_reset(AdminConnection& admin, const PgResetArguments& arguments) {

@@ -44,11 +44,18 @@ std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const Clust
   const Result<ClusterStatus> status = admin.call_leader(GetStatusRequest{});
   const bool may_lack_holder =
       has_silent_node || !status || status->pgs.get_count(PgState::Blocked) > 0;
+  // A node that is behind or ahead of `map` in a split reports the data of these under another id.
+  std::set<PgId> renamed_pgs;
+  for (const PgId pg : std::views::keys(watermarks)) {
+    const PoolInfo* const pool = map.find_pool(pg.pool);
+    if (pool == nullptr || has_pg(*pool, pg)) continue;
+    for (const PgId other : list_overlapping_pgs(*pool, pg)) renamed_pgs.insert(other);
+  }
   std::map<PoolId, PoolUsage> usage_by_pool;
   for (const PoolInfo& pool : map.get_pools()) {
     for (const PgId pg : list_pg_ids(pool)) {
-      const bool may_lack_writes =
-          may_lack_holder || best_replicas[pg].claimed_count < watermarks[pg];
+      const bool may_lack_writes = may_lack_holder || renamed_pgs.contains(pg) ||
+                                   best_replicas[pg].claimed_count < watermarks[pg];
       if (std::ranges::none_of(compute_replica_set(map, pg), has_answered) ||
           (may_lack_writes && !complete_pgs.contains(pg))) {
         usage_by_pool.erase(pool.id);

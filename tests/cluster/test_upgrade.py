@@ -347,6 +347,11 @@ def test_zone_pool_excludes_previous_clients_only_on_command(start_cluster):
     assert [node["zone"] for node in cluster.query_json("node", "list")] == zones
     assert "run `reckon cluster require-client-level 5`" in get_refusal()
     assert cluster.query_json("pool", "create", "racks")["failure_domain"] == "rack"
+    for setting in ("--pgs=512", "--autoscale=on"):
+        refusal = cluster.run_cli("pool", "set", "default", setting,
+                                  expected_exit_code=ExitCode.USAGE)
+        assert b"run `reckon cluster require-client-level 5`" in refusal.stderr
+    assert not any(pool["autoscale"] for pool in cluster.query_json("pool", "list"))
     run_old_command("put", "racks/key", "-", "--timeout=60s")
     assert old_client.poll() is None
 

@@ -1,0 +1,167 @@
+"""Scenarios in which pools split, or are many."""
+
+import json
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from statistics import mean
+from typing import Any
+
+from .checked_load import CheckedLoad
+from .flap import set_fault
+from .large_cluster import LargeCluster, start_cluster
+from .options import Options, Report
+
+MAX_PHASE_S = 600
+MAX_POOL_COUNT = 4096
+FLAP_PERIOD_S = 10
+
+
+def measure_wait(is_complete: Callable[[], object], description: str) -> float:
+    """Returns the seconds until `is_complete` holds."""
+    start_time = time.monotonic()
+    while not is_complete():
+        assert time.monotonic() - start_time < MAX_PHASE_S, f"timed out waiting for {description}"
+        time.sleep(0.5)
+    return round(time.monotonic() - start_time, 1)
+
+
+def read_status(cluster: LargeCluster) -> Any:
+    return json.loads(cluster.run_cli("status", "--json", expected_exit_code=None).stdout)
+
+
+def get_pool(cluster: LargeCluster, name: str) -> Any:
+    return next(pool for pool in read_status(cluster)["pools"] if pool["name"] == name)
+
+
+def wait_until_moved(cluster: LargeCluster) -> float:
+    def is_healthy() -> bool:
+        status = read_status(cluster)
+        return bool(status["nodes"]["up"] == len(cluster.nodes)
+                    and status["pgs"]["healthy"] == status["pgs"]["total"])
+
+    return measure_wait(is_healthy, "every pg to be healthy")
+
+
+def preload_objects(cluster: LargeCluster, count: int, size: str) -> None:
+    # In parts, because a command has a timeout.
+    for first in range(0, count, 200_000):
+        cluster.run_cli("bench", "--workload=get", f"--objects={min(200_000, count - first)}",
+                        f"--size={size}", "--duration=0s", "--timeout=60s")
+
+
+def measure_imbalance(cluster: LargeCluster) -> Report:
+    """Returns the fullest node's share over the mean."""
+    nodes = cluster.query_json("node", "list")
+    pg_counts = [node["pg_count"] for node in nodes]
+    object_counts = [node["usage"]["object_count"] for node in nodes]
+    return {"pgs": round(max(pg_counts) / mean(pg_counts), 3),
+            "objects": round(max(object_counts) / mean(object_counts), 3)}
+
+
+def flap_rack(cluster: LargeCluster, stop_event: threading.Event) -> None:
+    while not stop_event.wait(FLAP_PERIOD_S / 2):
+        rack = [node for node in cluster.faulty_rack if node in cluster.nodes]
+        set_fault(cluster, "kill", rack, True)
+        stop_event.wait(FLAP_PERIOD_S / 2)
+        set_fault(cluster, "kill", rack, False)
+
+
+def measure_growth(options: Options, is_autoscaled: bool, small_object_count: int) -> Report:
+    """Grows a tenth of the nodes to all, and 1/32 of the pgs to all, while a rack flaps."""
+    with start_cluster(replace(options, pg_count=options.pg_count // 32),
+                       started_node_count=options.node_count // 10) as cluster:
+        preload_objects(cluster, small_object_count, "256B")
+        load = CheckedLoad(cluster, replace(options, duration_s=3 * MAX_PHASE_S))
+        load.wait_for_offset(0)
+        report: Report = {}
+        stop_event = threading.Event()
+        with ThreadPoolExecutor() as executor:
+            flapping = executor.submit(flap_rack, cluster, stop_event)
+            try:
+                start_time = time.monotonic()
+                if is_autoscaled:
+                    cluster.run_cli("pool", "set", "default", "--autoscale=on")
+                while len(cluster.nodes) < options.node_count:
+                    cluster.add_nodes(options.node_count // 30)
+                report["join_s"] = round(time.monotonic() - start_time)
+                if not is_autoscaled:
+                    cluster.run_cli("pool", "set", "default", "--pgs", options.pg_count)
+                report["split_s"] = measure_wait(
+                    lambda: get_pool(cluster, "default")["pg_count"] == options.pg_count,
+                    "the splits")
+            finally:
+                stop_event.set()
+        flapping.result()
+        report["settle_s"] = wait_until_moved(cluster)
+        report["fullest_node_before_balance"] = measure_imbalance(cluster)
+        cluster.run_cli("map", "balance", "--timeout=100s")
+        report["balance_s"] = wait_until_moved(cluster)
+        load.process.terminate()
+        report |= load.wait_and_check()
+        return report | {"fullest_node": measure_imbalance(cluster),
+                         "longest_stall_ms_by_minute": load.list_longest_stalls()}
+
+
+def measure_doubling(options: Options) -> Report:
+    """The share of an idle pool that one doubling copies."""
+    with start_cluster(options) as cluster:
+        preload_objects(cluster, options.object_count, "16KiB")
+        before = cluster.sum_metrics(cluster.nodes)
+        cluster.run_cli("pool", "set", "default", "--pgs", 2 * options.pg_count)
+        split_s = measure_wait(
+            lambda: get_pool(cluster, "default")["pg_count"] == 2 * options.pg_count, "the splits")
+        settle_s = wait_until_moved(cluster)
+        copied_bytes = (cluster.sum_metrics(cluster.nodes) - before)[
+            "reckon_store_copied_bytes_total"]
+        return {"split_s": split_s, "settle_s": settle_s,
+                "copied_share": round(copied_bytes / before["reckon_store_data_bytes"], 3)}
+
+
+def measure_bulk_load(options: Options, size: str) -> Report:
+    """How soon puts into a new pool reach every node, beside a pool with more data."""
+    with start_cluster(options) as cluster:
+        cluster.run_cli("pool", "create", "bulk")
+        load = CheckedLoad(cluster, replace(options, object_count=1), "--pool=bulk",
+                           "--workload=put", f"--size={size}", has_final_read=False)
+        samples: dict[int, Report] = {}
+        for offset_s in range(0, options.duration_s, 5):
+            load.wait_for_offset(offset_s)
+            nodes = cluster.query_json("node", "list")
+            samples[offset_s] = {
+                "pg_count": read_status(cluster)["pgs"]["total"] - options.pg_count,
+                "used_node_count": sum(node["usage"]["object_count"] > 0 for node in nodes),
+            }
+        return load.wait_and_check() | {"samples_by_second": samples}
+
+
+def measure_rack_failure(cluster: LargeCluster, options: Options) -> Report:
+    load = CheckedLoad(cluster, options)
+    load.wait_for_offset(0)
+    set_fault(cluster, "kill", cluster.faulty_rack, True)
+    report = load.wait_and_check()
+    set_fault(cluster, "kill", cluster.faulty_rack, False)
+    wait_until_moved(cluster)
+    return {field: report[field] for field in ("read", "write", "error_count")} | {
+        "missed_seconds": load.list_missed_seconds()}
+
+
+def measure_many_pools(options: Options) -> Report:
+    """A rack failure before and after the creation of the maximum of default pools."""
+    with start_cluster(options) as cluster:
+        cluster.run_cli("damping", "off")
+        report = {"one_pool": measure_rack_failure(cluster, options)}
+        first_epoch = read_status(cluster)["epoch"]
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(32) as executor:
+            list(executor.map(
+                lambda index: cluster.run_cli("pool", "create", f"bucket{index}", "--timeout=60s"),
+                range(1, MAX_POOL_COUNT)))
+        creation: Report = {"seconds": round(time.monotonic() - start_time)}
+        creation["settle_s"] = wait_until_moved(cluster)
+        status = read_status(cluster)
+        creation |= {"pg_count": status["pgs"]["total"],
+                     "epoch_count": status["epoch"] - first_epoch}
+        return report | {"creation": creation, "all_pools": measure_rack_failure(cluster, options)}
