@@ -33,7 +33,8 @@ def read_status(cluster: LargeCluster) -> Any:
 
 
 def get_pool(cluster: LargeCluster, name: str) -> Any:
-    return next(pool for pool in read_status(cluster)["pools"] if pool["name"] == name)
+    pools = cluster.query_json("map", "show")["pools"]
+    return next(pool for pool in pools if pool["name"] == name)
 
 
 def wait_until_moved(cluster: LargeCluster) -> float:
