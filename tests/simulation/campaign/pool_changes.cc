@@ -63,6 +63,34 @@ Task<void> change_failure_domain(FaultContext& context) {
   co_await context.cluster.call_admin(request);
 }
 
+// The damage that the first count tolerates is allowed again as soon as that count is reported.
+Task<void> end_replica_change(FaultContext& context) {
+  while (true) {
+    const SimulatedMonitor* const leader = context.cluster.find_leader();
+    if (leader != nullptr && !context.cluster.get_latest_map()->get_pools()[0].replica_change) {
+      co_return context.budget.end_replica_change();
+    }
+    co_await context.sleep_for(20ms);
+  }
+}
+
+// Sets another replica count, and then the first one again, during or after that change.
+Task<void> change_replica_count(FaultContext& context) {
+  const uint32_t first_count = context.cluster.get_options().pool.replica_count;
+  const uint32_t count = context.random.draw_integer(2, kMaxReplicaCount);
+  if (count == first_count || !context.budget.begin_replica_change(count)) co_return;
+  spdlog::info("set replica count {}", count);
+  // The monitors refuse a count that does not suit the erasure code.
+  co_await context.cluster.call_admin(UpdatePoolRequest{.pool = PoolId{1}, .replica_count = count});
+  co_await context.sleep_for(context.random.draw_log_uniform_duration(200ms, 15s));
+  spdlog::info("set replica count {}", first_count);
+  while (!co_await context.cluster.call_admin(
+      UpdatePoolRequest{.pool = PoolId{1}, .replica_count = first_count})) {
+    co_await context.sleep_for(100ms);
+  }
+  context.background_tasks.spawn(end_replica_change(context));
+}
+
 }  // namespace
 
 Task<void> cycle_pool(FaultContext& context) {
@@ -95,7 +123,9 @@ Task<void> cycle_pool(FaultContext& context) {
 }
 
 std::vector<Fault> list_pool_changes() {
-  return {{"temporary_pool", cycle_pool}, {"failure_domain_change", change_failure_domain}};
+  return {{"temporary_pool", cycle_pool},
+          {"failure_domain_change", change_failure_domain},
+          {"replica_count_change", change_replica_count}};
 }
 
 }  // namespace reckon::simulation
