@@ -53,51 +53,26 @@ void FrameEncoder::push_all(FrameEncoder other) {
   for (Frame& frame : other.frames_) push(std::move(frame));
 }
 
-size_t FrameEncoder::get_front_size() const {
-  if (frames_.empty()) return 0;
-  return sizeof(FrameHeader) + frames_[front_index_].get_body_size() - front_offset_;
-}
-
-std::string_view FrameEncoder::check_body_piece(size_t offset, size_t max_size) {
-  const Frame& frame = frames_[front_index_];
-  const auto [part, remainder] = find_body_part(frame, offset);
-  const std::string_view piece = remainder.substr(0, max_size);
-  if (part != &frame.body && !run_deferred_check(*part, piece)) has_read_damaged_data_ = true;
-  return piece;
-}
-
-size_t FrameEncoder::copy_front_bytes(std::span<char> output) {
-  const Frame& frame = frames_[front_index_];
-  const FrameHeader header{kWireVersion, frame.kind, frame.type.value,
-                           static_cast<uint32_t>(frame.get_body_size()), frame.call_id};
-  const size_t header_offset = std::min(front_offset_, sizeof header);
-  const size_t header_size = std::string_view(reinterpret_cast<const char*>(&header), sizeof header)
-                                 .copy(output.data(), output.size(), header_offset);
-  output = output.subspan(header_size);
-  return header_size + check_body_piece(front_offset_ - header_offset, output.size())
-                           .copy(output.data(), output.size());
-}
-
-std::string_view FrameEncoder::read(std::span<char> buffer) {
-  const size_t total_size = std::min(buffer.size(), queued_size_);
-  queued_size_ -= total_size;
-  if (front_offset_ >= sizeof(FrameHeader)) {
-    const size_t body_offset = front_offset_ - sizeof(FrameHeader);
-    // Some of the frame stays queued, which keeps the result valid.
-    if (find_body_part(frames_[front_index_], body_offset).second.size() > total_size) {
-      front_offset_ += total_size;
-      return check_body_piece(body_offset, total_size);
+bool FrameEncoder::read(size_t max_size, absl::FunctionRef<void(std::string_view)> consume) {
+  while (max_size > 0 && queued_size_ > 0) {
+    const Frame& frame = frames_[front_index_];
+    const FrameHeader header{kWireVersion, frame.kind, frame.type.value,
+                             static_cast<uint32_t>(frame.get_body_size()), frame.call_id};
+    std::string_view piece(reinterpret_cast<const char*>(&header), sizeof header);
+    if (front_offset_ < sizeof header) {
+      piece = piece.substr(front_offset_, max_size);
+    } else {
+      const auto [part, remainder] = find_body_part(frame, front_offset_ - sizeof header);
+      piece = remainder.substr(0, max_size);
+      if (part != &frame.body && !run_deferred_check(*part, piece)) return false;
     }
-  }
-  for (std::span output = buffer.first(total_size); !output.empty();) {
-    Frame& frame = frames_[front_index_];
-    const size_t size = copy_front_bytes(output);
-    output = output.subspan(size);
-    front_offset_ += size;
-    if (get_front_size() == 0) {
-      frame = {};
+    consume(piece);
+    max_size -= piece.size();
+    queued_size_ -= piece.size();
+    front_offset_ += piece.size();
+    if (front_offset_ == sizeof header + header.body_size) {
+      frames_[front_index_++] = {};
       front_offset_ = 0;
-      ++front_index_;
     }
   }
   if (2 * front_index_ >= frames_.size()) {
@@ -105,7 +80,7 @@ std::string_view FrameEncoder::read(std::span<char> buffer) {
                           std::move_iterator(frames_.end()));
     front_index_ = 0;
   }
-  return {buffer.data(), total_size};
+  return true;
 }
 
 std::span<char> FrameDecoder::get_missing_body() const {

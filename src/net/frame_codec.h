@@ -2,6 +2,8 @@
 
 // Sans-I/O conversion between frames and a byte stream. A frame is a FrameHeader and a body.
 
+#include <absl/functional/function_ref.h>
+
 #include <boost/endian/arithmetic.hpp>
 #include <optional>
 #include <span>
@@ -33,28 +35,19 @@ class FrameEncoder {
   // Nothing may have been read from `other`.
   void push_all(FrameEncoder other);
 
-  // Removes and returns as many queued bytes as fit into `buffer`. They are copied there unless
-  // they are contiguous in a frame. The result is valid until the next call.
-  std::string_view read(std::span<char> buffer);
+  // Removes the first `max_size` queued bytes, and passes them to `consume` in pieces. Returns
+  // false instead of passing a piece that fails its DeferredCheck; the encoder must then not be
+  // read.
+  [[nodiscard]] bool read(size_t max_size, absl::FunctionRef<void(std::string_view)> consume);
 
   size_t get_queued_size() const { return queued_size_; }
-  // Whether read() has returned bytes that failed their DeferredCheck. They must not be sent.
-  bool has_read_damaged_data() const { return has_read_damaged_data_; }
 
  private:
-  // Returns the count of unread bytes in the first frame.
-  size_t get_front_size() const;
-  // Returns at most `max_size` contiguous bytes of the first frame's body, from `offset` in it.
-  std::string_view check_body_piece(size_t offset, size_t max_size);
-  // Copies unread bytes of the first frame, to at most the end of a body part. Returns their count.
-  size_t copy_front_bytes(std::span<char> output);
-
   std::vector<Frame> frames_;
   // The first frame that has not been read completely, and the count of bytes read from it.
   size_t front_index_ = 0;
   size_t front_offset_ = 0;
   size_t queued_size_ = 0;
-  bool has_read_damaged_data_ = false;
 };
 
 // Parses untrusted input. Owns no memory between frames. Each body has its own allocation, so a

@@ -13,8 +13,8 @@ namespace {
 
 // The most that one connection reads or writes before the others are served.
 constexpr size_t kBatchSize = 128 * kKiB;
-// More than the header, content type and tag of the two or three records that end a frame.
-constexpr size_t kRecordOverheadAllowance = 128;
+// More than the headers, content types and tags of the full records in a batch.
+constexpr size_t kRecordOverheadAllowance = 256;
 // Bounds the replies that asynchronous reads can add to a queue that is already congested.
 constexpr size_t kMaxUnansweredCount = 8;
 // This much unsent ciphertext, such as a client's Finished message, shares a write with new frames.
@@ -25,7 +25,6 @@ constexpr size_t kMaxLowWatermark = 512 * kKiB;
 struct ThreadBuffers {
   std::array<char, kBatchSize> received_ciphertext;
   std::array<char, kBatchSize + TlsSession::kMaxRecordSize> plaintext;
-  std::array<char, kMaxSendSize> sent_plaintext;
   std::string sent_ciphertext;
 };
 
@@ -98,12 +97,14 @@ Result<void> FrameStream::write_frames(FrameEncoder& encoder) {
   ThreadBuffers& buffers = get_thread_buffers();
   for (size_t count = 0; count < kBatchSize / kMaxSendSize && encoder.get_queued_size() > 0;
        ++count) {
-    const std::string_view plaintext = encoder.read(buffers.sent_plaintext);
-    if (encoder.has_read_damaged_data()) {
+    buffers.sent_ciphertext = unsent_ciphertext_;
+    TlsRecordLayer::Writer writer = session_.create_writer(buffers.sent_ciphertext);
+    const bool is_intact =
+        encoder.read(kMaxSendSize, [&](std::string_view piece) { writer.append_plaintext(piece); });
+    if (!is_intact) {
       return make_error(ErrorCode::Corrupt, "the data of a frame was damaged in memory");
     }
-    buffers.sent_ciphertext = unsent_ciphertext_;
-    session_.encrypt(plaintext, buffers.sent_ciphertext);
+    writer.finish_record();
     RECKON_RETURN_IF_ERROR(write_ciphertext(buffers.sent_ciphertext));
     if (!unsent_ciphertext_.empty()) break;
   }
@@ -120,14 +121,12 @@ Result<void> FrameStream::write_ciphertext(std::string_view ciphertext) {
   return {};
 }
 
-// Around large frames, the loop reads only a frame's first record, and all but the last records are
-// decrypted directly into the body.
+// Around large frames, the loop reads only a frame's first record, and leaves the rest to a thread.
 size_t FrameStream::choose_read_size() const {
   if (!offload_ || decoder_.get_body_size() < kMinBulkSize) return kBatchSize;
-  constexpr size_t kRecordSize = TlsSession::kMaxRecordSize;
   const size_t missing_size = decoder_.get_missing_body().size();
-  if (missing_size >= 2 * kRecordSize) return std::min(kBatchSize, missing_size - kRecordSize);
-  return (missing_size > 0 ? missing_size : kRecordSize) + kRecordOverheadAllowance;
+  return std::min(kBatchSize, (missing_size > 0 ? missing_size : TlsSession::kMaxRecordSize) +
+                                  kRecordOverheadAllowance);
 }
 
 Result<std::string_view> FrameStream::read_plaintext() {
@@ -141,16 +140,15 @@ Result<std::string_view> FrameStream::read_plaintext() {
   was_last_read_full_ = ciphertext.size() == max_size;
   counters_.received_bytes += ciphertext.size();
 
-  const std::span<char> body = decoder_.get_missing_body();
-  const bool fits_in_body = body.size() >= ciphertext.size() + TlsSession::kMaxRecordSize;
-  const std::span<char> output = fits_in_body ? body : buffers.plaintext;
+  // The cipher would wait for each cache line of the body, which a copy overwrites without a load.
   const Result<size_t> plaintext_size =
-      session_.is_established() ? session_.decrypt_records(ciphertext, output)
-                                : session_.decrypt(ciphertext, output, unsent_ciphertext_);
+      session_.is_established()
+          ? session_.decrypt_records(ciphertext, buffers.plaintext)
+          : session_.decrypt(ciphertext, buffers.plaintext, unsent_ciphertext_);
   RECKON_RETURN_IF_ERROR(plaintext_size);
-  const std::string_view plaintext(output.data(), *plaintext_size);
-  const size_t body_size =
-      fits_in_body ? plaintext.size() : plaintext.copy(body.data(), body.size());
+  const std::string_view plaintext(buffers.plaintext.data(), *plaintext_size);
+  const std::span<char> body = decoder_.get_missing_body();
+  const size_t body_size = plaintext.copy(body.data(), body.size());
   decoder_.advance_body(body_size);
   return plaintext.substr(body_size);
 }

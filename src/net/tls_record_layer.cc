@@ -22,8 +22,7 @@ constexpr size_t kMinPayloadSize = 1 + AesGcm::kTagSize;
 constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
 constexpr char kFatalAlertLevel = 2;
-// RFC 8446 section 5.5 limits one AES-GCM key to 2^24.5 records. The margin covers the records of
-// one encrypt() call, up to 290 GiB.
+// RFC 8446 section 5.5 limits one AES-GCM key to 2^24.5 records.
 constexpr uint64_t kMaxRecordsPerKey = 1 << 22;
 
 // HKDF-Expand-Label with an empty context.
@@ -59,28 +58,55 @@ AesGcm::Nonce TlsRecordLayer::TrafficKey::take_nonce() {
   return nonce;
 }
 
+void TlsRecordLayer::Writer::append_plaintext(std::string_view plaintext) {
+  while (!plaintext.empty()) {
+    if (content_size_ == 0) {
+      records_.update_send_key_if_due(output_);
+      output_.append(kHeaderSize, '\0');
+    }
+    const std::string_view part = plaintext.substr(0, kMaxContentSize - content_size_);
+    plaintext.remove_prefix(part.size());
+    output_ += part;
+    content_size_ += part.size();
+    if (content_size_ == kMaxContentSize) finish_record();
+  }
+}
+
+void TlsRecordLayer::Writer::finish_record() {
+  if (content_size_ == 0) return;
+  records_.seal_record(ContentType::ApplicationData, std::exchange(content_size_, 0), output_);
+}
+
 void TlsRecordLayer::encrypt(std::string_view plaintext, std::string& output) {
-  if (is_key_update_due_ || send_key_.record_count >= kMaxRecordsPerKey) {
-    is_key_update_due_ = false;
-    append_record(ContentType::Handshake, kKeyUpdate, output);
-    send_key_ = send_key_.derive_successor();
-  }
-  for (size_t offset = 0; offset < plaintext.size(); offset += kMaxContentSize) {
-    append_record(ContentType::ApplicationData, plaintext.substr(offset, kMaxContentSize), output);
-  }
+  update_send_key_if_due(output);
+  Writer writer(*this, output);
+  writer.append_plaintext(plaintext);
+  writer.finish_record();
+}
+
+void TlsRecordLayer::update_send_key_if_due(std::string& output) {
+  if (!is_key_update_due_ && send_key_.record_count < kMaxRecordsPerKey) return;
+  is_key_update_due_ = false;
+  append_record(ContentType::Handshake, kKeyUpdate, output);
+  send_key_ = send_key_.derive_successor();
+}
+
+void TlsRecordLayer::seal_record(ContentType type, size_t content_size, std::string& output) {
+  const size_t payload_size = content_size + kMinPayloadSize;
+  output.append(kMinPayloadSize, static_cast<char>(type));
+  const std::span record = std::span(output).last(kHeaderSize + payload_size);
+  kHeaderPrefix.copy(record.data(), kHeaderPrefix.size());
+  boost::endian::store_big_u16(reinterpret_cast<uint8_t*>(&record[kHeaderPrefix.size()]),
+                               payload_size);
+  send_key_.cipher.encrypt(send_key_.take_nonce(), {record.data(), kHeaderSize},
+                           record.subspan(kHeaderSize));
 }
 
 void TlsRecordLayer::append_record(ContentType type, std::string_view content,
                                    std::string& output) {
-  const size_t payload_size = content.size() + kMinPayloadSize;
-  output += kHeaderPrefix;
-  output += {static_cast<char>(payload_size >> 8), static_cast<char>(payload_size)};
+  output.append(kHeaderSize, '\0');
   output += content;
-  output += static_cast<char>(type);
-  output.append(AesGcm::kTagSize, '\0');
-  const std::span record = std::span(output).last(kHeaderSize + payload_size);
-  send_key_.cipher.encrypt(send_key_.take_nonce(), {record.data(), kHeaderSize},
-                           record.subspan(kHeaderSize));
+  seal_record(type, content.size(), output);
 }
 
 void TlsRecordLayer::append_alert(std::string& output) {

@@ -27,6 +27,22 @@ class TlsRecordLayer {
   TlsRecordLayer(const TrafficSecret& send_secret, const TrafficSecret& receive_secret)
       : send_key_(send_secret), receive_key_(receive_secret) {}
 
+  // Appends records to `output`, with the concatenation of several plaintexts as their content.
+  class Writer {
+   public:
+    Writer(TlsRecordLayer& records, std::string& output) : records_(records), output_(output) {}
+
+    void append_plaintext(std::string_view plaintext);
+    // Must follow the last plaintext. Until then, `output` ends with unencrypted content.
+    void finish_record();
+
+   private:
+    TlsRecordLayer& records_;
+    std::string& output_;
+    // That of the unfinished record.
+    size_t content_size_ = 0;
+  };
+
   // Appends records to `output`.
   void encrypt(std::string_view plaintext, std::string& output);
 
@@ -57,6 +73,9 @@ class TlsRecordLayer {
     uint64_t record_count = 0;
   };
 
+  void update_send_key_if_due(std::string& output);
+  // `output` ends with room for a header and `content_size` bytes of content.
+  void seal_record(ContentType type, size_t content_size, std::string& output);
   void append_record(ContentType type, std::string_view content, std::string& output);
   tl::unexpected<Error> fail_with_alert(Alert alert, std::string_view cause);
   // Returns the size of the record that `input` starts with, or that of a header if `input` is

@@ -49,6 +49,7 @@ class TlsSession {
   void encrypt(std::string_view plaintext, std::string& output) {
     records_->encrypt(plaintext, output);
   }
+  TlsRecordLayer::Writer create_writer(std::string& output) { return {*records_, output}; }
   void schedule_key_update() { records_->schedule_key_update(); }
 
   // Whether the peer has proved that it has the key.

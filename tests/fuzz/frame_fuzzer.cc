@@ -25,8 +25,10 @@ void check_input(FuzzedDataProvider& input) {
   net::FrameEncoder frames;
   decode_stream(stream, read_size, frames);
 
-  std::string encoded(frames.get_queued_size(), '\0');
-  RECKON_ASSERT(frames.read(encoded).size() == encoded.size() && stream.starts_with(encoded));
+  const size_t size = frames.get_queued_size();
+  std::string encoded;
+  RECKON_ASSERT(frames.read(size, [&](std::string_view piece) { encoded += piece; }));
+  RECKON_ASSERT(encoded.size() == size && stream.starts_with(encoded));
 }
 
 }  // namespace reckon

@@ -14,11 +14,18 @@ using namespace std::string_view_literals;
 
 constexpr std::string_view kEncodedFrame = "\2\2\3\4\2\0\0\0\5\0\0\0\0\0\0\0ok"sv;
 
+std::string read_encoded_bytes(FrameEncoder& encoder, size_t max_size) {
+  const size_t expected_size = std::min(max_size, encoder.get_queued_size());
+  std::string output;
+  EXPECT_TRUE(encoder.read(max_size, [&](std::string_view piece) { output += piece; }));
+  EXPECT_EQ(output.size(), expected_size);
+  return output;
+}
+
 TEST(FrameCodec, KeepsTheVersionTwoLayout) {
   FrameEncoder encoder;
   encoder.push({FrameKind::ErrorReply, MessageType{0x403}, 5, Bytes::copy_from("ok")});
-  std::string output(100, '\0');
-  EXPECT_EQ(encoder.read(output), kEncodedFrame);
+  EXPECT_EQ(read_encoded_bytes(encoder, 100), kEncodedFrame);
 }
 
 TEST(FrameCodec, RestoresFramesFromArbitraryFragments) {
@@ -39,8 +46,8 @@ TEST(FrameCodec, RestoresFramesFromArbitraryFragments) {
       }
       encoder.push(std::move(frame));
     }
-    std::string buffer(random() % 72, '\0');
-    std::string_view fragment = encoder.read(buffer);
+    const std::string buffer = read_encoded_bytes(encoder, random() % 72);
+    std::string_view fragment = buffer;
     while (const std::optional<Frame> frame = decoder.decode_next(fragment).value()) {
       ASSERT_EQ(encode(*frame), encode(expected_frames.front()));
       expected_frames.pop_front();
