@@ -70,8 +70,7 @@ class PosixFile final : public File {
 
   void read_and_inspect_async(uint64_t offset, size_t size, Callback<const Bytes&> inspect,
                               Callback<Result<Bytes>> on_done) override {
-    if (size >= kMinLargeReadSize && descriptor_->has_uncached_pages(offset, size) &&
-        !admission_.record_miss(absl::HashOf(descriptor_->get_path(), offset))) {
+    if (size >= kMinLargeReadSize && !should_use_page_cache(offset, size)) {
       return start_direct_read(offset, size, std::move(inspect), std::move(on_done));
     }
     start_read({descriptor_, offset, size, std::move(inspect), std::move(on_done)});
@@ -97,6 +96,14 @@ class PosixFile final : public File {
   }
 
  private:
+  bool should_use_page_cache(uint64_t offset, size_t size) {
+    if (descriptor_->has_uncached_pages(offset, size)) {
+      return admission_.record_miss(absl::HashOf(descriptor_->get_path(), offset));
+    }
+    admission_.record_hit();
+    return true;
+  }
+
   void start_read(LargeReadQueue::Read read) {
     if (read.size >= kMinLargeReadSize) return large_reads_.start_read(std::move(read));
     queue_.start_read(std::move(read.file), read.offset, read.size, std::move(read.on_done));

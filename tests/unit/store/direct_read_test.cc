@@ -22,6 +22,33 @@ TEST(PageCacheAdmission, RangesThatShareASlotDoNotAdmitEachOther) {
   for (uint64_t index = 0; index < 100; ++index) EXPECT_FALSE(admission.record_miss(index << 48));
 }
 
+// Misses each of `range_count` ranges twice, and returns the count of admissions. Each
+// `hit_interval`-th admission gets a hit.
+int count_admissions(PageCacheAdmission& admission, uint64_t first_range, int range_count,
+                     int hit_interval) {
+  int count = 0;
+  for (uint64_t range = first_range; range < first_range + range_count; ++range) {
+    EXPECT_FALSE(admission.record_miss(range));
+    if (admission.record_miss(range) && ++count % hit_interval == 0) admission.record_hit();
+  }
+  return count;
+}
+
+TEST(PageCacheAdmission, AdmitsFewRangesWhileNoneGetsAHit) {
+  PageCacheAdmission admission;
+  EXPECT_EQ(count_admissions(admission, 0, 10'000, /*hit_interval=*/3), 10'000);
+  EXPECT_LT(count_admissions(admission, 10'000, 10'000, /*hit_interval=*/INT_MAX), 600);
+  EXPECT_GT(count_admissions(admission, 20'000, 10'000, /*hit_interval=*/1), 9'900);
+}
+
+TEST(PageCacheAdmission, RangeThatLackedCreditIsAdmittedAtALaterMiss) {
+  PageCacheAdmission admission;
+  uint64_t range = 0;
+  while (count_admissions(admission, range, 1, /*hit_interval=*/INT_MAX) == 1) ++range;
+  admission.record_hit();
+  EXPECT_TRUE(admission.record_miss(range));
+}
+
 class BufferPoolTest : public testing::Test {
  protected:
   Simulation simulation_;
