@@ -1,11 +1,10 @@
 #include "datagram/wire_format.h"
 
-#include <gnutls/crypto.h>
+#include <nettle/hmac.h>
 
 #include <cstring>
 
 #include "common/assertion.h"
-#include "net/gnutls_status.h"
 
 namespace reckon::datagram {
 namespace {
@@ -46,10 +45,17 @@ std::string concatenate(std::initializer_list<std::string_view> parts) {
   return result;
 }
 
-net::Secret<32> compute_hmac(std::span<const uint8_t> key, std::string_view message) {
+// GnuTLS wraps these functions of Nettle, and triples their cost.
+net::Secret<32> compute_hmac(std::span<const uint8_t> key,
+                             std::initializer_list<std::string_view> message_parts) {
+  hmac_sha256_ctx context;
+  hmac_sha256_set_key(&context, key.size(), key.data());
+  for (const std::string_view part : message_parts) {
+    hmac_sha256_update(&context, part.size(), reinterpret_cast<const uint8_t*>(part.data()));
+  }
   net::Secret<32> digest;
-  net::check_gnutls_status(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key.data(), key.size(),
-                                            message.data(), message.size(), digest.bytes.data()));
+  hmac_sha256_digest(&context, digest.bytes.size(), digest.bytes.data());
+  ::explicit_bzero(&context, sizeof context);
   return digest;
 }
 
@@ -65,7 +71,7 @@ MessageKey derive_message_key(const TicketSecret& secret, std::string_view heade
   header.copy(input.data(), header.size());
   input[kIndexOffset] = 0;
   input[header.size()] = 1;
-  const net::Secret<32> output = compute_hmac(secret.bytes, {input.data(), header.size() + 1});
+  const net::Secret<32> output = compute_hmac(secret.bytes, {{input.data(), header.size() + 1}});
   net::Secret<sizeof(AesGcm::Key)> key;
   RandomId message_id;
   std::memcpy(key.bytes.data(), output.bytes.data(), key.bytes.size());
@@ -150,11 +156,8 @@ std::string build_refusal(const RandomId& request_id) {
 TicketSecret derive_ticket_secret(const DatagramHost::TicketKeySecret& ticket_key,
                                   const RandomId& ticket_id, const AccessKey& access_key,
                                   const IpAddress& client_ip) {
-  std::string input = concatenate({access_key.secret, kTicketLabel, view_bytes(ticket_id),
+  return compute_hmac(ticket_key, {access_key.secret, kTicketLabel, view_bytes(ticket_id),
                                    view_bytes(client_ip), access_key.name});
-  const TicketSecret secret = compute_hmac(ticket_key, input);
-  ::explicit_bzero(input.data(), input.size());
-  return secret;
 }
 
 std::optional<SealedMessage> seal_message(const TicketSecret& secret, std::string header,

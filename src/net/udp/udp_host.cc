@@ -1,9 +1,8 @@
 #include "net/udp/udp_host.h"
 
-#include <sys/random.h>
-
-#include "common/assertion.h"
 #include "common/result.h"
+#include "net/thread_object.h"
+#include "net/udp/entropy_buffer.h"
 #include "runtime/address.h"
 
 namespace reckon::net {
@@ -31,13 +30,12 @@ void UdpHost::resolve_address(const Address& address,
                               Callback<std::optional<UdpEndpoint>> on_done) {
   const Result<HostAndPort> parts = parse_address(address);
   if (!parts) return on_done(std::nullopt);
+  if (const std::optional<IpAddress> ip = parse_ip_address(parts->host)) {
+    return on_done(UdpEndpoint{*ip, parts->port});
+  }
   if (const auto entry = resolved_names_.find(parts->host);
       entry != resolved_names_.end() && loop_.get_time() < entry->second.expiry_time) {
     return on_done(UdpEndpoint{entry->second.ip, parts->port});
-  }
-  if (const auto endpoint =
-          select_endpoint(net::resolve_address(address, ResolveMode::NumericOnly))) {
-    return on_done(endpoint);
   }
   resolver_.resolve_name(
       address, guard_,
@@ -63,9 +61,8 @@ void UdpHost::send_datagrams(const UdpEndpoint& destination, std::string datagra
   if (socket) socket->send_datagrams(destination, std::move(datagrams), datagram_size);
 }
 
-// The kernel's generator has no state in this process, which fork() could duplicate.
 void UdpHost::fill_random(std::span<uint8_t> output) {
-  RECKON_ASSERT(::getentropy(output.data(), output.size()) == 0, "errno is {}", errno);
+  get_thread_object<EntropyBuffer>().take_bytes(output);
 }
 
 std::optional<IpAddress> UdpHost::find_peer_ip(ConnectionId id) const {

@@ -1,6 +1,7 @@
 #include "net/udp/udp_socket.h"
 
 #include <absl/hash/hash.h>
+#include <arpa/inet.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
@@ -124,6 +125,14 @@ UdpEndpoint to_udp_endpoint(const Endpoint& endpoint) {
     result.port = ntohs(address.sin6_port);
   }
   return result;
+}
+
+std::optional<IpAddress> parse_ip_address(const std::string& host) {
+  IpAddress ip;
+  std::ranges::copy(kMappedIpv4Prefix, ip.begin());
+  const bool is_valid = ::inet_pton(AF_INET, host.c_str(), &ip[kMappedIpv4Prefix.size()]) == 1 ||
+                        ::inet_pton(AF_INET6, host.c_str(), ip.data()) == 1;
+  return is_valid ? std::optional(ip) : std::nullopt;
 }
 
 int get_address_family(const IpAddress& ip) {

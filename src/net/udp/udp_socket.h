@@ -7,6 +7,8 @@
 namespace reckon::net {
 
 UdpEndpoint to_udp_endpoint(const Endpoint& endpoint);
+// Returns nothing for a host name.
+std::optional<IpAddress> parse_ip_address(const std::string& host);
 // Returns AF_INET or AF_INET6.
 int get_address_family(const IpAddress& ip);
 
