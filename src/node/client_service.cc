@@ -299,6 +299,10 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
                             result ? std::optional(get_read_size(*result)) : std::nullopt);
     send_result(header, responder, std::move(result), queue_delay, peering_delay);
   };
+  if (&request_class == &mutations_) {
+    bulk_mutations_.scheduler.record_urgent_request(
+        pg_host_->get_context().store.get_write_delay());
+  }
   if (fair_scheduler_.detect_key_contention(key_name, start_time) ||
       &request_class == &bulk_mutations_) {
     return schedule_request(request_class, std::move(request), key, trace, std::move(on_done));

@@ -1,5 +1,7 @@
 #include "rpc/request_scheduler.h"
 
+#include <cmath>
+
 #include "common/event_counter.h"
 
 namespace reckon {
@@ -16,6 +18,13 @@ constexpr int kQueueDelayDivisor = 16;
 // read faster than they start, which moves a backlog from the sockets into the fair queue.
 constexpr Duration kMinSliceDuration = 125us;
 constexpr int kSliceDivisor = 16;
+// An urgent request waits for about two disk writes on each member.
+constexpr Duration kMaxHarmlessWriteDelay = 4ms;
+// Each delayed urgent request adds to the pause ratio, so a few of them cost little throughput.
+constexpr double kPauseRatioStep = 0.25;
+constexpr double kMinPauseRatio = 0.1;
+constexpr double kMaxPauseRatio = 1;
+constexpr Duration kPauseRatioHalfLife = 2s;
 
 }  // namespace
 
@@ -36,8 +45,17 @@ void RequestScheduler::finish_request(ExecutionId id, bool has_succeeded) {
   schedule_slice();
   if (!has_succeeded || (is_starting_ && id == last_id_)) return;
 
-  const Duration latency = scheduler_.get_time() - request.start_time;
+  const MonotonicTime time = scheduler_.get_time();
+  const Duration latency = time - request.start_time;
   min_latency_ = std::min(min_latency_.value_or(latency), latency);
+  if (const double ratio = get_pause_ratio(time); ratio >= kMinPauseRatio) {
+    window_bytes_ = options_.min_window_bytes;
+    const double window_share = std::min(1.0, 1.0 * request.size_bytes / window_bytes_);
+    pause_end_time_ =
+        time + std::chrono::round<Duration>(ratio * window_share *
+                                            std::min(latency, get_max_target_latency()));
+    return;
+  }
   // On a saturated disk the latency is proportional to the bytes in progress. The estimate at most
   // doubles them, because a faster request says little about where the disk saturates.
   const Duration target = get_target_latency();
@@ -48,9 +66,27 @@ void RequestScheduler::finish_request(ExecutionId id, bool has_succeeded) {
                (window_bytes_ * (kAverageRequestCount - 1) + estimate) / kAverageRequestCount);
 }
 
-bool RequestScheduler::can_start_request() const {
+void RequestScheduler::record_urgent_request(Duration write_delay) {
+  // A slow disk needs about `min_latency_` for a write, whatever its load.
+  if (queue_.is_empty() || !min_latency_ ||
+      write_delay <= std::max(kMaxHarmlessWriteDelay, *min_latency_)) {
+    return;
+  }
+  RECKON_COUNT_EVENT("node_bulk_writes_slowed");
+  const MonotonicTime time = scheduler_.get_time();
+  pause_ratio_ = std::min(get_pause_ratio(time) + kPauseRatioStep, kMaxPauseRatio);
+  pause_ratio_time_ = time;
+}
+
+double RequestScheduler::get_pause_ratio(MonotonicTime time) const {
+  if (pause_ratio_ == 0) return 0;
+  return pause_ratio_ * std::exp2(-1.0 * (time - pause_ratio_time_) / kPauseRatioHalfLife);
+}
+
+bool RequestScheduler::can_start_request(MonotonicTime time) const {
   const uint64_t extra_bytes = queue_.has_credited_item() ? options_.max_credit_bytes : 0;
-  return !queue_.is_empty() && active_bytes_ < window_bytes_ + extra_bytes;
+  return !queue_.is_empty() && time >= pause_end_time_ &&
+         active_bytes_ < window_bytes_ + extra_bytes;
 }
 
 void RequestScheduler::schedule_slice() {
@@ -64,15 +100,16 @@ void RequestScheduler::run_slice() {
   const MonotonicTime end_time =
       time + std::max(kMinSliceDuration, (time - *slice_request_time_) / kSliceDivisor);
   release_stalled_requests(time);
-  while (can_start_request() && time < end_time) {
+  while (can_start_request(time) && time < end_time) {
     start_next_request(time);
     time = scheduler_.get_time();
   }
   slice_request_time_.reset();
-  if (can_start_request()) {
+  if (can_start_request(time)) {
     schedule_slice();
   } else if (!queue_.is_empty()) {
-    timer_.start(get_stall_time() - time, [this] { schedule_slice(); });
+    const MonotonicTime retry_time = time < pause_end_time_ ? pause_end_time_ : get_stall_time();
+    timer_.start(retry_time - time, [this] { schedule_slice(); });
   }
 }
 

@@ -49,6 +49,11 @@ class RequestScheduler {
   // read says nothing about the queue of the disk.
   void finish_request(ExecutionId id, bool has_succeeded);
 
+  // Call when a request of a more urgent class finds a disk write that has been in progress for
+  // `write_delay`. If that is long and requests are queued here, they start at a lower rate for
+  // a few seconds. See journal/head-of-line-blocking.md.
+  void record_urgent_request(Duration write_delay);
+
   // Returns whether other keys have caused the queue.
   bool is_below_share(const std::string& key_name) const { return queue_.is_below_share(key_name); }
   // Returns that of the last request that left the queue, or 0 if it is empty.
@@ -69,7 +74,9 @@ class RequestScheduler {
     MonotonicTime start_time;
   };
 
-  bool can_start_request() const;
+  // Returns the pause after a request, as a fraction of its latency.
+  double get_pause_ratio(MonotonicTime time) const;
+  bool can_start_request(MonotonicTime time) const;
   void schedule_slice();
   // Starts requests for a small part of one loop iteration.
   void run_slice();
@@ -93,6 +100,10 @@ class RequestScheduler {
   uint64_t window_bytes_ = options_.min_window_bytes;
   std::optional<Duration> min_latency_;
   Duration last_queue_delay_{};
+  // The pause ratio is `pause_ratio_` at `pause_ratio_time_`, and decays from then on.
+  double pause_ratio_ = 0;
+  MonotonicTime pause_ratio_time_;
+  MonotonicTime pause_end_time_ = MonotonicTime::min();
   // Set from schedule_slice() to the end of that slice.
   std::optional<MonotonicTime> slice_request_time_;
   Timer timer_;

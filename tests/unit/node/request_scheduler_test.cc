@@ -92,6 +92,38 @@ TEST_F(RequestSchedulerTest, KeepsTheDiskBusyIfTheRoundTripExceedsTheTargetLaten
   EXPECT_GT(run_writes(1000), 0.95);
 }
 
+TEST_F(RequestSchedulerTest, UrgentRequestsThatFindLongWritesShortenTheQueueForAWhile) {
+  options_ = NodeOptions().scheduler.bulk_write;
+  std::optional<Duration> write_delay;
+  Timer timer(process_);
+  const std::function<void()> send_urgent_request = [&] {
+    if (write_delay) scheduler_.record_urgent_request(*write_delay);
+    timer.start(50ms, send_urgent_request);
+  };
+  send_urgent_request();
+  write_delay = 3ms;
+  EXPECT_GT(run_writes(1000), 0.98);
+
+  write_delay = 10ms;
+  run_writes(1000);
+  // One write at a time takes 3 ms, and the pause after it at most as long.
+  EXPECT_NEAR(run_writes(1000), 0.17, 0.01);
+  EXPECT_EQ(max_queue_delay_, transfer_time_);
+
+  write_delay.reset();
+  simulation_.run_for(10s);
+  EXPECT_GT(run_writes(1000), 0.98);
+}
+
+TEST_F(RequestSchedulerTest, UrgentRequestsDoNotSlowADiskThatIsAlwaysSlow) {
+  round_trip_time_ = 30ms;
+  run_writes(1000);
+  submit_writes(1000);
+  for (int count = 0; count < 10; ++count) scheduler_.record_urgent_request(25ms);
+  simulation_.run_for(500ms);
+  EXPECT_GT(finished_count_, 1400);
+}
+
 TEST_F(RequestSchedulerTest, PrimariesThatShareADiskHaveSimilarLatenciesInAClosedLoop) {
   constexpr size_t kWriteCount = 5000;
   options_ = NodeOptions().scheduler.bulk_write;
