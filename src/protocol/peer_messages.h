@@ -45,6 +45,9 @@ struct AppendRequest {
   std::optional<PgRecord> record;
   Sequence committed = 0;
   std::vector<LogEntry> entries;
+  // The primary's checksums of the data of the first entries. A member computes those that are
+  // missing or empty.
+  std::vector<std::string> block_checksums;
 };
 
 // From an idle primary to a member.

@@ -11,6 +11,7 @@ void register_checksum_inspectors(Messenger& messenger) {
     precompute_block_checksums(request.mutation.object.data);
   });
   messenger.register_inspector<AppendRequest>([](const AppendRequest& request) {
+    if (!request.block_checksums.empty()) return;
     for (const LogEntry& entry : request.entries) precompute_block_checksums(entry.object.data);
   });
 }

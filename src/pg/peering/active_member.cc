@@ -1,6 +1,7 @@
 #include "pg/peering/active_member.h"
 
 #include "pg/holders/request_row_client.h"
+#include "store/log/block_checksums.h"
 
 namespace reckon {
 
@@ -63,6 +64,11 @@ void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> r
   Store& store = context_.node.store;
   context_.replica.apply_watermark(request.activation, request.committed);
   Sequence end = context_.replica.get_state().get_end();
+  for (size_t index = 0; index < std::min(request.entries.size(), request.block_checksums.size());
+       ++index) {
+    adopt_block_checksums(request.entries[index].object.data,
+                          std::move(request.block_checksums[index]));
+  }
   for (LogEntry& entry : request.entries) {
     if (entry.get_sequence() != end + 1) continue;
     store.append_entry(request.pg, std::move(entry));

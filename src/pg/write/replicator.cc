@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "pg/context/entry_group.h"
 #include "protocol/large_object.h"
+#include "store/log/block_checksums.h"
 
 namespace reckon {
 namespace {
@@ -21,6 +22,17 @@ Channel choose_append_channel(const std::vector<LogEntry>& entries) {
   };
   return std::ranges::any_of(entries, needs_bulk_channel, &LogEntry::object) ? Channel::Bulk
                                                                              : Channel::Data;
+}
+
+std::vector<std::string> list_block_checksums(const std::vector<LogEntry>& entries) {
+  std::vector<std::string> list;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const std::string_view checksums = find_precomputed_checksums(entries[index].object.data);
+    if (checksums.empty()) continue;
+    list.resize(index);
+    list.emplace_back(checksums);
+  }
+  return list;
 }
 
 }  // namespace
@@ -102,6 +114,7 @@ void Replicator::send_append(Follower& follower, bool needs_bulk_channel) {
   }
   const auto first_entry = state.pending.begin() + (follower.sent_end - state.committed);
   request.entries.assign(first_entry, first_entry + entry_count);
+  request.block_checksums = list_block_checksums(request.entries);
   follower.sent_end += entry_count;
   follower.sent_watermark = state.committed;
   // Channels are not ordered with each other, so the channel changes only when it is idle.

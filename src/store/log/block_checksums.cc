@@ -16,6 +16,13 @@ namespace {
 // Keeps the search among the ranges of one buffer short.
 constexpr size_t kMinPrecomputedSize = 4 * kDataBlockSize;
 
+// Returns the checksums of the buffer of `data`, or null unless those of `data` may be added.
+std::vector<RangeChecksums>* find_ranges_without(const Bytes& data) {
+  if (data.size() < kMinPrecomputedSize || !find_precomputed_checksums(data).empty())
+    return nullptr;
+  return find_buffer_checksums(data);
+}
+
 }  // namespace
 
 void compute_block_checksums(std::string_view data, char* destination) {
@@ -28,10 +35,16 @@ void compute_block_checksums(std::string_view data, char* destination) {
 }
 
 void precompute_block_checksums(const Bytes& data) {
-  std::vector<RangeChecksums>* const ranges = find_buffer_checksums(data);
-  if (ranges == nullptr || data.size() < kMinPrecomputedSize) return;
+  std::vector<RangeChecksums>* const ranges = find_ranges_without(data);
+  if (ranges == nullptr) return;
   std::string checksums(get_block_checksums_size(data.size()), '\0');
   compute_block_checksums(data.view(), checksums.data());
+  ranges->push_back({data.view(), std::move(checksums)});
+}
+
+void adopt_block_checksums(const Bytes& data, std::string checksums) {
+  std::vector<RangeChecksums>* const ranges = find_ranges_without(data);
+  if (ranges == nullptr || checksums.size() != get_block_checksums_size(data.size())) return;
   ranges->push_back({data.view(), std::move(checksums)});
 }
 

@@ -22,6 +22,9 @@ void compute_block_checksums(std::string_view data, char* destination);
 // Has no effect unless `data` is large and in a buffer of a BufferPool. No other thread may be
 // using that buffer.
 void precompute_block_checksums(const Bytes& data);
+// As above, with the `checksums` that another node has computed. Ignores them if their size is
+// wrong.
+void adopt_block_checksums(const Bytes& data, std::string checksums);
 // Returns the checksums that were precomputed for exactly `data`, or no bytes.
 std::string_view find_precomputed_checksums(const Bytes& data);
 

@@ -93,6 +93,8 @@ RecordLocation SegmentLog::buffer_record(LogRecord& record) {
   StoredObject* const object = find_record_object(record);
   Bytes data = object == nullptr ? Bytes() : std::exchange(object->data, {});
   const auto* const append = std::get_if<log_record::AppendEntry>(&record);
+  // A primary sends them to the other members.
+  if (append != nullptr) precompute_block_checksums(data);
   const bool is_shared = append != nullptr &&
                          data.size() >= std::max(kMinSharedDataSize, options_.direct_write_bytes) &&
                          is_in_pooled_buffer(data);

@@ -81,6 +81,22 @@ TEST_F(SharedWriteTest, DataThatChangesInMemoryAfterItsArrivalIsCorrupt) {
   EXPECT_TRUE(has_error_code(read_object(kTestPg, object.key), ErrorCode::Corrupt));
 }
 
+TEST_F(SharedWriteTest, ChecksumsOfThePrimaryDetectDamageOnTheWayToAMember) {
+  const auto replicate_object = [&](char damage, size_t checksums_size) {
+    StoredObject object = make_pooled_object(50, 300'000);
+    const std::string checksums(find_precomputed_checksums(object.data).substr(0, checksums_size));
+    object.data = copy_into_pool(object.data, 70);
+    const_cast<char*>(object.data.data())[100'000] ^= damage;
+    adopt_block_checksums(object.data, checksums);
+    commit_object(object);
+    sync_changes();
+    return read_object(kTestPg, object.key);
+  };
+  EXPECT_TRUE(replicate_object(0, SIZE_MAX));
+  EXPECT_TRUE(has_error_code(replicate_object(1, SIZE_MAX), ErrorCode::Corrupt));
+  EXPECT_TRUE(replicate_object(0, kBlockChecksumSize));
+}
+
 TEST_F(SharedWriteTest, LargeCachedCopyThatWasDamagedInMemoryIsReadFromTheLogAgain) {
   const StoredObject object = put_object("key", 300'000);
   sync_changes();
