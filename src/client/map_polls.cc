@@ -159,17 +159,18 @@ void MapTracker::continue_monitor_call(MonitorCall& call) {
     }
   }
   open_connection(call);
-  context_.datagrams.renew_ticket(call.monitor, time);
   Poll poll = *std::exchange(call.poll, std::nullopt);
   poll.send_time = time;
-  context_.messenger.call(call.monitor, BootstrapRequest{stamp_}, {kPollCallTimeout},
-                          call.guard.bind([this, poll = std::move(poll)](
-                                              Result<BootstrapRequest::Reply> reply) mutable {
-                            // The connection stays open for any call that follows from the reply.
-                            const std::unique_ptr<MonitorCall> finished_call =
-                                std::move(monitor_calls_.extract(poll.server.address).mapped());
-                            handle_monitor_reply(poll, std::move(reply));
-                          }));
+  context_.messenger.call(
+      call.monitor, BootstrapRequest{stamp_, context_.datagrams.is_ticket_due(time)},
+      {kPollCallTimeout},
+      call.guard.bind(
+          [this, poll = std::move(poll)](Result<BootstrapRequest::Reply> reply) mutable {
+            // The connection stays open for any call that follows from the reply.
+            const std::unique_ptr<MonitorCall> finished_call =
+                std::move(monitor_calls_.extract(poll.server.address).mapped());
+            handle_monitor_reply(poll, std::move(reply));
+          }));
 }
 
 // A connection would wait in the same queue as the datagram, and delay those of other clients.
@@ -209,6 +210,7 @@ void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply
     reply.error().code = ErrorCode::Unavailable;
   }
   if (!reply) return handle_poll_error(poll, reply.error());
+  if (reply->ticket) context_.datagrams.store_ticket(*reply->ticket);
   if (reply->seeds.empty()) {
     return handle_poll_error(poll, {ErrorCode::Unavailable, "the cluster has no storage nodes"});
   }

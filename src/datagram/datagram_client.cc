@@ -1,7 +1,6 @@
 #include "datagram/datagram_client.h"
 
 #include "common/event_counter.h"
-#include "datagram/ticket_service.h"
 
 namespace reckon::datagram {
 namespace {
@@ -30,23 +29,25 @@ DatagramClient::~DatagramClient() {
 
 void DatagramClient::request_ticket(const Destination& server) {
   next_ticket_request_time_ = scheduler_.get_time() + kTicketRequestInterval;
-  const auto store_ticket = [this](const Result<TicketRequest::Reply>& reply) {
-    if (!reply) return;
-    RECKON_COUNT_EVENT("datagram_ticket_received");
-    const MonotonicTime time = scheduler_.get_time();
-    // The tickets of all clients would otherwise expire together, with their ticket key.
-    const auto percentage = static_cast<int>(50 + scheduler_.generate_random() % 40);
-    const Duration lifetime =
-        std::clamp<Duration>(reply->lifetime, 0s, kMaxTicketLifetime) / 100 * percentage;
-    Ticket ticket{.key_id = reply->ticket_key_id,
-                  .key_name = reply->key_name,
-                  .expiry_time = time + lifetime};
-    std::ranges::copy(reply->ticket_id.view(), ticket.id.begin());
-    std::ranges::copy(reply->secret.view(), ticket.secret.bytes.begin());
-    ticket_ = std::make_shared<const Ticket>(std::move(ticket));
-    was_refused_ = false;
-  };
-  messenger_.call(server, TicketRequest{}, {kTicketCallTimeout}, guard_.bind(store_ticket));
+  messenger_.call(server, TicketRequest{}, {kTicketCallTimeout},
+                  guard_.bind([this](const Result<TicketRequest::Reply>& reply) {
+                    if (reply) store_ticket(*reply);
+                  }));
+}
+
+void DatagramClient::store_ticket(const TicketRequest::Reply& reply) {
+  RECKON_COUNT_EVENT("datagram_ticket_received");
+  // The tickets of all clients would otherwise expire together, with their ticket key.
+  const auto percentage = static_cast<int>(50 + scheduler_.generate_random() % 40);
+  const Duration lifetime =
+      std::clamp<Duration>(reply.lifetime, 0s, kMaxTicketLifetime) / 100 * percentage;
+  Ticket ticket{.key_id = reply.ticket_key_id,
+                .key_name = reply.key_name,
+                .expiry_time = scheduler_.get_time() + lifetime};
+  std::ranges::copy(reply.ticket_id.view(), ticket.id.begin());
+  std::ranges::copy(reply.secret.view(), ticket.secret.bytes.begin());
+  ticket_ = std::make_shared<const Ticket>(std::move(ticket));
+  was_refused_ = false;
 }
 
 void DatagramClient::request_seeds(const Address& server, Callback<SeedRequest::Reply> on_seeds) {

@@ -5,6 +5,7 @@
 #include "datagram/reassembler.h"
 #include "datagram/replay_filter.h"
 #include "datagram/seed_service.h"
+#include "protocol/ticket_messages.h"
 #include "rpc/messenger.h"
 
 namespace reckon::datagram {
@@ -36,6 +37,8 @@ class DatagramClient {
   }
   // Uses the connection to `server` on Channel::Data.
   void request_ticket(const Destination& server);
+  // For a ticket that another reply has carried.
+  void store_ticket(const TicketRequest::Reply& reply);
 
   // Asks a monitor or a storage node for seeds, which needs no ticket. `on_seeds` runs only after a
   // reply.

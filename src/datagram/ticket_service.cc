@@ -9,10 +9,12 @@ Bytes copy_bytes(std::span<const uint8_t> bytes) {
   return Bytes::create(bytes.size(), [&](char* data) { std::ranges::copy(bytes, data); });
 }
 
-Result<TicketRequest::Reply> issue_ticket(DatagramHost& host,
-                                          const Responder<TicketRequest::Reply>& responder) {
-  const std::optional<IpAddress> ip = host.find_peer_ip(responder.get_connection());
-  if (!ip || responder.is_forwarded()) {
+}  // namespace
+
+Result<TicketRequest::Reply> issue_ticket(DatagramHost& host, ConnectionId connection,
+                                          const AccessKey& access_key, bool is_forwarded) {
+  const std::optional<IpAddress> ip = host.find_peer_ip(connection);
+  if (!ip || is_forwarded) {
     return make_error(ErrorCode::ProtocolError, "a datagram ticket requires a direct connection");
   }
   const std::optional<DatagramHost::IssuingKey> key = host.find_issuing_key();
@@ -20,20 +22,16 @@ Result<TicketRequest::Reply> issue_ticket(DatagramHost& host,
   if (key_secret == nullptr) return make_error(ErrorCode::Unavailable, "no ticket key is known");
   RandomId ticket_id;
   host.fill_random(ticket_id);
-  const AccessKey& access_key = responder.get_peer_key();
   const TicketSecret secret = derive_ticket_secret(*key_secret, ticket_id, access_key, *ip);
   return TicketRequest::Reply{key->id, copy_bytes(ticket_id), access_key.name,
                               copy_bytes(secret.bytes), key->ticket_lifetime};
 }
 
-}  // namespace
-
 void serve_ticket_requests(Messenger& messenger) {
-  DatagramHost& host = messenger.get_transport().get_datagram_host();
   messenger.register_handler<TicketRequest>(
       {Role::Client, Role::Admin, Role::Gateway, Role::Node},
-      [&host](TicketRequest /*request*/, const Responder<TicketRequest::Reply>& responder) {
-        responder.send_result(issue_ticket(host, responder));
+      [&messenger](TicketRequest /*request*/, const Responder<TicketRequest::Reply>& responder) {
+        responder.send_result(issue_ticket(messenger, responder));
       });
 }
 

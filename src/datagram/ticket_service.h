@@ -1,28 +1,22 @@
 #pragma once
 
+#include "protocol/ticket_messages.h"
 #include "rpc/messenger.h"
 
 namespace reckon::datagram {
 
-// Asks a monitor or storage node, on a direct connection, for a ticket that every storage node
-// accepts from that connection's IP address. A server of release 0.2 answers with ProtocolError.
-struct TicketRequest {
-  static constexpr MessageType kType{92};
-  struct Reply {
-    uint64_t ticket_key_id = 0;
-    Bytes ticket_id;
-    std::string key_name;
-    Bytes secret;
-    // Counts from the arrival of the reply.
-    Duration lifetime{};
+// Returns a ticket for `access_key` at the peer address of `connection`, and keeps no state.
+Result<TicketRequest::Reply> issue_ticket(DatagramHost& host, ConnectionId connection,
+                                          const AccessKey& access_key, bool is_forwarded);
 
-    bool is_valid() const {
-      return ticket_id.size() == 16 && key_name.size() <= UINT8_MAX && secret.size() == 32;
-    }
-  };
-};
+// The same for the sender of the request that `responder` answers.
+template <typename Reply>
+Result<TicketRequest::Reply> issue_ticket(Messenger& messenger, const Responder<Reply>& responder) {
+  return issue_ticket(messenger.get_transport().get_datagram_host(), responder.get_connection(),
+                      responder.get_peer_key(), responder.is_forwarded());
+}
 
-// Answers each TicketRequest, and keeps no state for it.
+// Answers each TicketRequest.
 void serve_ticket_requests(Messenger& messenger);
 
 }  // namespace reckon::datagram

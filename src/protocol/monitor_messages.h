@@ -15,6 +15,7 @@
 #include "protocol/mount_point.h"
 #include "protocol/object.h"
 #include "protocol/slow_node.h"
+#include "protocol/ticket_messages.h"
 #include "protocol/witness.h"
 
 namespace reckon {
@@ -268,9 +269,12 @@ struct BootstrapRequest {
     std::optional<ReplyHeader> header;
     // The monitor may be in a minority, whose map does not advance.
     bool has_no_leader = false;
+    // Without one, the client asks the first storage node that it connects to.
+    std::optional<datagram::TicketRequest::Reply> ticket;
   };
 
   std::optional<MapStamp> map_stamp;
+  bool needs_ticket = false;
 };
 
 }  // namespace reckon

@@ -60,7 +60,7 @@ void DatagramPath::record_reply(NodeId node) {
 }
 
 void DatagramPath::renew_ticket(const Destination& server, MonotonicTime time) {
-  if (client_ && client_->is_ticket_due(time)) client_->request_ticket(server);
+  if (is_ticket_due(time)) client_->request_ticket(server);
 }
 
 bool DatagramPath::request_seeds(const Address& server, MonotonicTime time,

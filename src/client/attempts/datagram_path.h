@@ -46,6 +46,10 @@ class DatagramPath {
         });
   }
 
+  bool is_ticket_due(MonotonicTime time) const { return client_ && client_->is_ticket_due(time); }
+  void store_ticket(const datagram::TicketRequest::Reply& ticket) {
+    if (client_) client_->store_ticket(ticket);
+  }
   // Requests a ticket if one is due. The caller is about to use the connection to `server`.
   void renew_ticket(const Destination& server, MonotonicTime time);
   // As DatagramClient::request_seeds(). Returns false, and sends nothing, if datagrams are disabled

@@ -26,9 +26,14 @@ MapPublisher::MapPublisher(const MonitorContext& context,
   context.messenger.register_handler<BootstrapRequest>(
       {Role::Client, Role::Admin, Role::Gateway},
       [this](const BootstrapRequest& request, const Responder<BootstrapRequest::Reply>& responder) {
-        responder.send_result(make_bootstrap_reply(request));
+        Result<BootstrapRequest::Reply> reply = make_bootstrap_reply(request);
+        if (reply && request.needs_ticket) {
+          const auto ticket = datagram::issue_ticket(context_.messenger, responder);
+          if (ticket) reply->ticket = *ticket;
+        }
+        responder.send_result(std::move(reply));
       });
-  // A client asks for its first ticket together with its first map.
+  // A client below feature level 5 asks a monitor for its first ticket separately.
   datagram::serve_ticket_requests(context.messenger);
   schedule_publication();
 }
