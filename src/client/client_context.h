@@ -68,11 +68,13 @@ struct ClientContext {
   // client that is cut off would otherwise send every operation just before its deadline.
   Duration get_expected_latency(RequestKind kind, Channel channel, MonotonicTime time) {
     if (relays.is_cut_off(time)) return options.send_timeout;
-    // Without a recent queue, the estimate may be from a fault that has ended (P9).
     const AttemptWindow& window = get_window(channel);
-    return window.has_low_queue_delay(kind, time)
-               ? 0s
-               : window.get_timeout(kind, /*opens_connection=*/false);
+    const Duration timeout = window.get_timeout(kind, /*opens_connection=*/false);
+    // The backlog of an overload always has an operation at its deadline, which would take every
+    // permit and get no reply in time.
+    if (window.has_overload()) return std::max(timeout, durations::kStep);
+    // Without a recent queue, the estimate may be from a fault that has ended (P9).
+    return window.has_low_queue_delay(kind, time) ? 0s : timeout;
   }
   // `latency` is that of a request to a monitor, on a new connection.
   void record_round_trip(Duration latency) {

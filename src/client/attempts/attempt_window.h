@@ -73,6 +73,8 @@ class AttemptWindow {
   bool is_slow_read(Duration latency, bool has_opened_connection) const;
   // Returns whether no recent reply has shown a queue.
   bool has_low_queue_delay(RequestKind kind, MonotonicTime time) const;
+  // Returns whether demand has recently exceeded capacity.
+  bool has_overload() const { return order_.has_overload(); }
   bool has_waiters(RequestKind kind) const { return !get_queue(kind).waiters.empty(); }
 
   void record_round_trip(Duration latency);
@@ -92,7 +94,7 @@ class AttemptWindow {
   // Returns whether a slow link explains the wait for a permit: an attempt is transferring data,
   // and operations do not start faster than they finish.
   bool is_delayed_by_transfer(MonotonicTime time) const {
-    return last_transfer_time_ >= time - durations::kMaxTimeout && !order_.has_overload();
+    return last_transfer_time_ >= time - durations::kMaxTimeout && !has_overload();
   }
 
  private:

@@ -164,6 +164,10 @@ TEST_P(SustainedOverloadTest, KeepsItsGoodputAndRecoversWithinOneTimeoutPlusTwoS
   load->run_at_rate(rate / 3, 17s);
   load->finish_operations();
   EXPECT_GE(load->summarize_interval(10s, 30s).successes_per_second, 0.8 * rate);
+  for (Duration time = 12s; time < 30s; time += 1s) {
+    EXPECT_GE(load->summarize_interval(time, time + 1s).successes_per_second, 0.6 * rate)
+        << "second " << time / 1s;
+  }
   EXPECT_TRUE(load->summarize_interval(42s, 47s).meets_steady_slo());
 }
 
