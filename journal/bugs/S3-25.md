@@ -38,7 +38,7 @@ Each node now keeps the file `commit-times`. For each pg it has the last waterma
 The time of the save is there by two clocks. The next process uses the monotonic one if the kernel's boot id and the time namespace are the same, and otherwise the expiry clock, less its margin.
 
 "This pg had committed through S by then" stays true, so the file needs no sync, and an old, torn or missing one only gives less. A sample is used only
-if the store id and the pg's activation are those of the save, and only for entries that the store had when it was opened.
+if the store id is that of the save and the pg's activation is no later, and only for entries that the store had when it was opened.
 
 A reboot takes longer than the gateway's timeout of 10 s. The writes that still wait at its end arrived long after the last save, so the coarse clock suffices for them.
 
@@ -47,6 +47,7 @@ A reboot takes longer than the gateway's timeout of 10 s. The writes that still 
 | A time in each group commit of the log | Exact, and survives a power loss. But it changes the log's format, and a checkpoint would have to carry the samples too. |
 | A file in `/dev/shm` | Needs no boot id, but outlives a removed node. |
 | Ages that count from the save | Built first. The next process then replaced them all with the last one, so a second restart lost them. |
+| The same activation as at the save | Built first. A second crash lost the unsynced record that starts an activation, and with it all samples. |
 | Only the latest watermark | In a busy pg it is as new as the crash, and the gateway's margin for drift is 5% of the wait. |
 
 ## Open

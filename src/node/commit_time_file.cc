@@ -37,9 +37,10 @@ void CommitTimeFile::load_samples(const Store& store) {
           .and_then([](const Bytes& body) { return decode_stored<Contents>(body); });
   if (!contents || contents->store_id != store.get_store_id()) return;
   loaded_ = std::move(*contents);
-  // A process that saved nothing may have replaced the entries.
+  // A later process that saved nothing may have replaced the entries. The store's activation can
+  // be the earlier one, because a crash may lose the record that starts a staged activation.
   std::erase_if(loaded_.pgs, [&](const PgSamples& saved) {
-    return store.get_replica(saved.pg).activation != saved.activation;
+    return store.get_replica(saved.pg).activation > saved.activation;
   });
 }
 
