@@ -77,3 +77,21 @@ Commits 5010d98e and 405c2df alternated three times on 32 vCPUs. Each run had tw
 
 The slower start came mostly from [additional handshakes](client-start.md#cold-clients-behind-a-full-link). The 21% more CPU time is unexplained. It includes every
 change since 0.4; the nodes' sampling of their loops every 10 ms is a candidate. The link carried the offered rate, so these runs did not test lasting congestion.
+
+## A saturated client machine
+
+At full size, calls failed in bursts on client machines that had lost most of their CPU time. Their tunnel drops packets from a short queue, so no reply shows a delay.
+`ClientMachineWithAFullShortQueue*` gives ten clients a link that just carries their 5,000 requests. They got half of the replies. A client took each loss for a broken link and
+opened connections to relays, which doubled the packets. It counted a loss as congestion only if the same node soon answered, but with 300 nodes it rarely asks one twice.
+
+| Variant, two seeds each | Replies | Failed calls | Relayed calls |
+|---|---|---|---|
+| Before | 2,460, 2,500 | 1,729, 1,849 | 1,002, 1,091 |
+| All losses count, once one has proved transient. In congestion, a link is broken only after three losses of one operation. | 3,900, 4,385 | 411, 26 | 267, 79 |
+| That proof lasts 5 s instead of 3 (kept) | 4,397, 4,564 | 201, 28 | 66, 41 |
+| Each loss also shrinks the window | 3,781, 4,040 | 394, 294 | 128, 79 |
+
+In those runs an answered poll was a proof too. It was removed, because a failover then looked like packet loss; the test has 25 failed calls without it.
+
+**A backlog at its deadline.** With a low queue delay, the window sent every waiter that had any time left. After an overload there is always one with almost none, and goodput
+fell from 1,600 to 220 a second for two seconds (`TenTimesTheLoad`). During an overload, a waiter with under 500 ms is now shed. The lowest second then has 1,116, as the backlog ends.

@@ -56,7 +56,7 @@ So most of the loss came with the additional handshakes. Clients still hedge and
 
 ## Cost
 
-A start takes one more round trip. Where UDP is blocked, or the monitors run release 0.4, it takes 200 ms longer.
+A start takes one more round trip. The ticket comes with the monitor's map, so that a start still has two requests; with three, short-lived clients sent 1.68 for each success instead of 1.49. Where UDP is blocked, or the monitors run release 0.4, it takes 200 ms longer.
 
 ## What failed
 

@@ -7,11 +7,15 @@ using durations::kFaultTimeout;
 using durations::kMaxTimeout;
 using durations::kStep;
 
+// In congestion, a link counts as broken after this many unanswered datagrams of one operation.
+constexpr int kMinBrokenLinkLossCount = 3;
+
 // The attempts of an operation on the current path to one target.
 struct PathAttempts {
   const Attempt* latest = nullptr;
   const Attempt* oldest_pending = nullptr;
   const Attempt* latest_pending = nullptr;
+  int pending_count = 0;
   // The age of `oldest_pending`.
   Duration silence{};
 };
@@ -34,6 +38,7 @@ struct Policy {
       }
       found.latest = &attempt;
       if (!attempt.is_pending) continue;
+      ++found.pending_count;
       found.latest_pending = &attempt;
       if (found.oldest_pending == nullptr) found.oldest_pending = &attempt;
       found.silence = time - found.oldest_pending->send_time;
@@ -333,6 +338,11 @@ AttemptFault diagnose_link(const AttemptHistory& history, const Observations& ob
                                  attempts.silence >= kStep
                            : target.is_stalled;
   if (!is_lost) return AttemptFault::Silent;
+  // A full queue drops single datagrams, and the connection to a relay would add to it.
+  if (attempt->is_datagram() && observations.is_congested && !observations.is_cut_off &&
+      attempts.pending_count < kMinBrokenLinkLossCount) {
+    return AttemptFault::PacketLost;
+  }
   return attempts.silence >= policy.get_broken_link_silence(target, *attempt)
              ? AttemptFault::Unreachable
              : AttemptFault::PacketLost;

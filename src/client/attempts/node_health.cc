@@ -7,10 +7,11 @@
 namespace reckon {
 namespace {
 
-constexpr int kLossSampleCount = 16;
-// Above the share that a single loss causes.
-constexpr double kMaxLossShare = 0.1;
-constexpr Duration kLossLifetime = 3s;
+constexpr int kLossSampleCount = 64;
+// Above the share that two losses cause.
+constexpr double kMaxLossShare = 0.035;
+// For this long after a cut-off, its backlog overflows the queues.
+constexpr Duration kCutOffBacklogDuration = 3s;
 // An older loss says nothing about the current load.
 constexpr Duration kMaxLossAge = 5s;
 constexpr size_t kWidespreadQueueDivisor = 4;
@@ -33,8 +34,12 @@ void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
 void NodeHealth::record_delivery(NodeId node, MonotonicTime send_time, MonotonicTime time) {
   const State& state = get_state(node);
   loss_share_ -= loss_share_ / kLossSampleCount;
-  if (last_loss_time_ < time - kMaxLossAge) loss_share_ = 0;
-  if (!state.has_lost_packet || send_time < *state.silent_time) return;
+  if (!state.has_lost_packet) return;
+  if (send_time < *state.silent_time) {
+    // The packet was only late.
+    loss_share_ = std::max(0.0, loss_share_ - 1.0 / kLossSampleCount);
+    return;
+  }
 
   // An outage also ends when the client finds one of few reachable nodes, but those lose no packet
   // during it.
@@ -42,20 +47,24 @@ void NodeHealth::record_delivery(NodeId node, MonotonicTime send_time, Monotonic
       get_silence_duration(time) >= durations::kOutage
           ? *state.silent_time >= *silence_start_time_
           : *state.silent_time >= outage_start_time_ &&
-                outage_end_time_ > std::max(*state.silent_time, time - kLossLifetime);
+                outage_end_time_ > std::max(*state.silent_time, time - kCutOffBacklogDuration);
   if (has_cut_off_ended) {
     std::ranges::for_each(states_, &State::clear_marks);
     loss_share_ = 1;
-    last_loss_time_ = time;
+    transient_loss_end_time_ = time + kCutOffBacklogDuration;
   } else if (*state.silent_time > time - kMaxLossAge &&
              std::exchange(last_loss_node_, node) != node) {
-    loss_share_ += 1.0 / kLossSampleCount;
-    last_loss_time_ = time;
+    transient_loss_end_time_ = time + kMaxLossAge;
   }
 }
 
+void NodeHealth::mark_packet_lost(NodeId node) {
+  if (std::exchange(get_state(node).has_lost_packet, true)) return;
+  loss_share_ = std::min(1.0, loss_share_ + 1.0 / kLossSampleCount);
+}
+
 bool NodeHealth::has_transient_loss(MonotonicTime time) const {
-  return loss_share_ > kMaxLossShare && last_loss_time_ > time - kLossLifetime;
+  return loss_share_ > kMaxLossShare && time < transient_loss_end_time_;
 }
 
 void NodeHealth::record_timely_answer(MonotonicTime send_time) {

@@ -33,11 +33,12 @@ class NodeHealth {
   void mark_silent(NodeId node, bool is_unreachable, MonotonicTime time);
 
   // Follows mark_silent() if the network has probably dropped the request or its reply.
-  void mark_packet_lost(NodeId node) { get_state(node).has_lost_packet = true; }
+  void mark_packet_lost(NodeId node);
   // Precedes record_reply() for the reply to an attempt at `send_time`.
   void record_delivery(NodeId node, MonotonicTime send_time, MonotonicTime time);
-  // Returns whether links that work have recently lost many packets. That is the only sign of
-  // congestion in front of a short queue, which the backlog of a cut-off overflows.
+  // Returns whether many recent packets were lost, and some on links that work. That is the only
+  // sign of congestion in front of a short queue. A quiet client rarely uses a link again soon, so
+  // it can attribute only few losses.
   bool has_transient_loss(MonotonicTime time) const;
 
   // Takes ReplyHeader::slow_nodes.
@@ -113,9 +114,10 @@ class NodeHealth {
   MonotonicTime last_send_time_ = MonotonicTime::min();
   MonotonicTime outage_start_time_ = MonotonicTime::min();
   MonotonicTime outage_end_time_ = MonotonicTime::min();
-  // A moving mean of the share of replies that follow a lost packet of the same node.
+  // A moving mean of the lost packets for each reply.
   double loss_share_ = 0;
-  MonotonicTime last_loss_time_ = MonotonicTime::min();
+  // Until then, a link that has lost a packet and delivered a later one explains `loss_share_`.
+  MonotonicTime transient_loss_end_time_ = MonotonicTime::min();
   std::optional<NodeId> last_loss_node_;
   MapPointer newest_map_;
   // By host label, when it last was slow.

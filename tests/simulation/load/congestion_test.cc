@@ -125,6 +125,26 @@ TEST_F(CongestionTest, OneSlowMachineFailsNoOperation) {
   EXPECT_LE(load.get_sends_per_success(), 1.2);
 }
 
+// The link carries what its ten clients offer, but its queue holds only ten packets.
+TEST_F(CongestionTest, ClientMachineWithAFullShortQueueKeepsItsGoodput) {
+  constexpr double kMachineRate = 200;
+  ScaledSetup setup = kSetupF;
+  setup.client_count = 10 * setup.rack_count;
+  setup.mean_client_lifetime = 0s;
+  setup.normal_rate = kMachineRate * setup.rack_count;
+  setup.capacity = 4 * setup.normal_rate;
+  setup.max_queue_delay = 50ms;
+  OpenLoopLoad& load = start_run(setup);
+  load.run_at_rate(setup.normal_rate, 5s);
+  SimulatedMachine& machine = run->get_cluster().get_clients().front().get_machine();
+  machine.get_link()->get_options().packets_per_second = kMachineRate;
+  load.run_at_rate(setup.normal_rate, 25s);
+  load.finish_operations();
+  const size_t failure_count = load.summarize_interval(0s, 30s).failure_count;
+  std::cout << "failure_count=" << failure_count << '\n';
+  EXPECT_LT(failure_count, 0.15 * kMachineRate * 25);
+}
+
 constexpr size_t kLargeObjectSize = 1000 * kKiB;
 // The storage machines together send this many large objects a second.
 constexpr double kLargeObjectCapacity = 150;
