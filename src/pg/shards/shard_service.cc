@@ -145,12 +145,7 @@ void ShardService::split_sets() {
   for (const PgId set : shards_.list_sets()) {
     if (const PoolInfo* const pool = context_.map->find_pool(set.pool)) split_set(set, *pool);
   }
-  // A child's own fence, from a request that preceded the map, may be higher than its parent's.
-  const absl::flat_hash_map<PgId, uint64_t> own_fences = drop_fences_;
-  inherit_split_values(*context_.map, drop_fences_);
-  for (auto& [set, fence] : drop_fences_) {
-    if (own_fences.contains(set)) fence = std::max(fence, own_fences.at(set));
-  }
+  inherit_split_values(*context_.map, drop_fences_, std::less());
 }
 
 void ShardService::split_set(PgId set, const PoolInfo& pool) {

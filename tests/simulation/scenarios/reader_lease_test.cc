@@ -60,6 +60,17 @@ TEST_F(ReaderLease, KeepsTheVersionUntilTheReaderIsClosed) {
   EXPECT_EQ(count_chunks(a), 0);
 }
 
+TEST_F(ReaderLease, KeepsTheVersionAcrossSplits) {
+  {
+    StreamReader reader = open_deleted_object();
+    cluster.run_for(5s);
+    ASSERT_TRUE(
+        cluster.wait_for(cluster.call_admin(UpdatePoolRequest{.pool = pg.pool, .pg_count = 4})));
+    EXPECT_EQ(read_slowly(reader, 10s), "ok");
+  }
+  cluster.wait_until(check_chunk_collection);
+}
+
 class ReaderLeaseWithoutGracePeriod : public ReaderLease {
  protected:
   ReaderLeaseWithoutGracePeriod()

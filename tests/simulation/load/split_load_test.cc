@@ -1,0 +1,76 @@
+// The latency of a split, beside that of a planned change of members. See journal/pg-split.md.
+
+#include <gtest/gtest.h>
+
+#include <iostream>
+
+#include "map/pg_layout.h"
+#include "simulation/load/open_loop_load.h"
+
+namespace reckon::simulation {
+namespace {
+
+class SplitLoad : public testing::Test {
+ protected:
+  static constexpr double kRate = 2000;
+  static constexpr uint32_t kPgCount = 256;
+
+  SplitLoad() {
+    cluster.start();
+    EXPECT_TRUE(measure_convergence_time(cluster, 1min));
+    load.emplace(cluster, /*client_count=*/20, /*write_fraction=*/0.5);
+    load->preload_objects(/*key_count=*/4000, /*object_size=*/256);
+    load->run_at_rate(kRate, 4s);
+  }
+
+  // Runs the load from `request` until `is_finished`. Returns the highest latencies of any second.
+  template <typename Request>
+  LoadSummary measure_change(Request request, const std::function<bool()>& is_finished) {
+    TaskScope admin;
+    admin.spawn(forward_result(cluster.call_admin(request),
+                               [](const auto& result) { EXPECT_TRUE(result); }));
+    const Duration start_time = load->get_time();
+    while (!is_finished() && load->get_time() < start_time + 1min) load->run_at_rate(kRate, 1s);
+    EXPECT_TRUE(is_finished());
+    load->run_at_rate(kRate, 2s);
+    const Duration end_time = load->get_time();
+    load->finish_operations();
+    LoadSummary worst;
+    for (Duration time = start_time; time + 1s <= end_time; time += 1s) {
+      const LoadSummary second = load->summarize_interval(time, time + 1s);
+      std::cout << second << '\n';
+      worst.read_p99 = std::max(worst.read_p99, second.read_p99);
+      worst.write_p99 = std::max(worst.write_p99, second.write_p99);
+      worst.p999 = std::max(worst.p999, second.p999);
+    }
+    return worst;
+  }
+
+  SimulatedCluster cluster{1,
+                           {.node_count = 30,
+                            .rack_count = 10,
+                            .pool = {.name = "default", .pg_count = kPgCount},
+                            .is_damping_enabled = false,
+                            .network = {.min_latency = 150us, .max_latency = 1500us},
+                            .disk = {.max_latency = 7ms},
+                            .store = kLoadStoreOptions}};
+  std::optional<OpenLoopLoad> load;
+};
+
+TEST_F(SplitLoad, DrainOfARackKeepsTheSteadySlo) {
+  const ChangeNodesRequest drain{NodeAction::Drain, {NodeId{0}, NodeId{10}, NodeId{20}}};
+  const Epoch epoch = cluster.get_latest_map()->get_epoch();
+  const auto is_drained = [&] { return cluster.get_latest_map()->get_epoch() > epoch; };
+  EXPECT_TRUE(measure_change(drain, is_drained).meets_steady_slo());
+}
+
+TEST_F(SplitLoad, DoublingKeepsTheSteadySlo) {
+  const UpdatePoolRequest split{.pool = PoolId{1}, .pg_count = 2 * kPgCount};
+  const auto has_doubled = [&] {
+    return get_pg_count(*cluster.get_latest_map()->find_pool(split.pool)) == 2 * kPgCount;
+  };
+  EXPECT_TRUE(measure_change(split, has_doubled).meets_steady_slo());
+}
+
+}  // namespace
+}  // namespace reckon::simulation
