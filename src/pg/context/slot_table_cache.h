@@ -28,8 +28,11 @@ class SlotTableCache {
 
   // A child's first table is the last one of its parent.
   void split_tables(const ClusterMap& map) {
-inherit_split_values(map, tables_, [](const SlotTablePointer& own, const SlotTablePointer& inherited) { return own->version < inherited->version; });
-}
+    inherit_split_values(map, tables_,
+                         [](const SlotTablePointer& own, const SlotTablePointer& inherited) {
+                           return own->version < inherited->version;
+                         });
+  }
 
   // Removes the tables of the pgs for which `is_unused(pg)` holds.
   void erase_tables(auto is_unused) {

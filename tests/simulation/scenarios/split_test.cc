@@ -184,6 +184,8 @@ TEST_F(Split, NodeRefusesTheSealOfAPgThatItsMapLacks) {
   put_both_values("1");
   const PgRecord record = get_record();
   EXPECT_EQ(send_seal(b, lower, record), "unavailable");
+  EXPECT_EQ(send_seal(e, lower, record), "unavailable");
+  EXPECT_EQ(send_seal(e, pg, record), "no state");
   split_pool();
   EXPECT_EQ(send_seal(b, pg, record), "unavailable");
 }
