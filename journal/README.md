@@ -49,6 +49,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [hot-objects](hot-objects.md) | Members check the version, and cache nodes serve the data | A hot object is not bound by the links of its members |
 | [object-cache](object-cache.md) | Each node caches small objects by key | About 700,000 cached gets/s instead of 386,000 to 445,000, for up to 128 MiB a node |
 | [listing](listing.md) | The client assigns pgs to members, and nodes cache ranges of deleted keys | 2.4 to 4 ms a page with 10,000 or a million objects |
+| [coded-repair](coded-repair.md) | All holders of a pg reconstruct, and single shards are paced | Under load, a rack takes 2.5 times its least time |
 | [coded-reads](coded-reads.md) | Shards for each record, not packed stripes | A coded get costs 3.5 times the CPU of a replicated one |
 
 ## Monitors

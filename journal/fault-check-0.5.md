@@ -53,8 +53,8 @@ Coding discards replicas, so the monitors refused it until a second tester had c
 | Health was `ok`, and the scrub named nothing, while 30 of 60 objects had fewer than k shards | Fixed in 4f929099 |
 | After that fix, status still advised deleting those objects once their shards had returned | Fixed in 7571e424; `test_remounted_disks_end_the_report_of_a_loss` |
 | With 5 of 8 nodes full, a conversion filled the other three with shards that no locator named | Fixed in d616bc4d. Such a pool is not encoded until it has space. |
-| An outdated slot table made stores drop their sets | They now keep them; [MON-80](bugs/MON-80.md) |
-| `node lost` counted the garbage of three old disks as shards | Open; [OPS-80](bugs/OPS-80.md) |
+| An outdated slot table made stores drop their sets | They now keep them, and the primary repairs from them; [MON-80](bugs/MON-80.md) |
+| `node lost` counted the garbage of three old disks as shards | Fixed; [OPS-80](bugs/OPS-80.md) |
 
 Directed tests found all six. Each needs full disks, or more damage than the fault model allows.
 
@@ -83,6 +83,7 @@ Garbage outlasts a failover. After deleting every object, 28 runs counted the sh
 | 3 | Those of about 1 MiB of chunks. In the run that was examined, they were those of a failed put, which stay for 30 minutes. |
 | 1, without that command | The periodic check had erased the last after 586 s. |
 | 1, without it, and with a killed put | Only the 35 of that put, after 33 minutes. The run ended within the 5 minutes between scans for expired uploads, so their collection was not observed. |
+| 1 later run with only a killed put, idle | All 133 stayed for the 30 minutes, and none was left after 35. `CodedUploadTest` simulates that, aborts and expiry. |
 
 ## Not covered
 

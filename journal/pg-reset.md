@@ -32,7 +32,12 @@ The model's first version passed without that rule. An `else` inside an inline, 
 Two faults appeared after the model. A node would have removed its quarantine once the pg no longer listed it as a holder. And for up to a second after the command, the primary
 still refused requests as lost, because its attempts had backed off; the leader now answers once the pg is active, or after 3 s.
 
+## Coded pools
+
+The reset needs no rule of its own. The new members claim the old range and have no locator in it, so the old shards are garbage, and the usual vote erases them.
+Keeping them for a disk that returns would need sets that the digests omit, and would take their space for good. The command's refusal says that they are erased.
+
 ## Not covered
 
-A pg whose members have survived but lack part of the history is not reset, since they have data. Neither is the pg of a coded pool, whose shards would need the same protection.
+A pg whose members have survived but lack part of the history is not reset, since they have data.
 The random simulation has no reset, because its checkers forbid the loss of an acknowledged write; `PgReset.*` scripts each rule.

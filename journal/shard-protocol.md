@@ -70,7 +70,7 @@ expiry and chunks, and carries the table, which each member keeps.
 2. Erase the shard by its `ShardId`. A write that arrives later is garbage for the next pass.
 
 **Repair** needs no vote. It follows a digest that differs: list the slot, and compare it with the locators. Mark the slot incomplete if it
-lacks rows. Fetch each shard from a former holder, or any k, through `ShardDecoder` (`HASH_IN_REPAIR`), and write it as in encoding. A node
+lacks rows. Fetch each shard from a former holder, or any k, through `ShardDecoder` (`HASH_IN_REPAIR`), and write it as in encoding. [Any holder](coded-repair.md) may do that for the primary. A node
 repairs four pgs at a time, those with the fewest spare slots first.
 
 **Verification and release**
@@ -131,12 +131,9 @@ second. Its times are simulated, from one seed. Without encoding, the p99 is 76 
 | The [pacer](repair-pacing.md) that counts bytes, with batches of 1 MiB | 369 | 422 | 28 |
 | **That pacer, with batches of its page size** | 179 | 321 | 44 |
 
-The second variant was discarded, since the third does the same for all background work. Reads still miss the required factor of 1.5 here:
-the shards of one record take up to 60 ms on these links.
+The second variant was discarded, since the third does the same for all background work. [coded-repair.md](coded-repair.md) explains the read p99 that remained.
 
-**Repair.** In the same test, with links of 6 MB/s, a node's slots are restored in 8.9 s. Receiving k+1 shards for each, spread evenly over the nodes, would take
-5.0 s. It reads exactly k shards for each. Background reads first hedged after 500 ms, the time for which the throttle lets a step queue, and then read 8.5.
-Only primaries repair, so the one with the most affected pgs ends last.
+**Repair** reads exactly k shards for each lost one. Background reads first hedged after 500 ms, the time for which the throttle lets a step queue, and then read 8.5.
 
 **Evidence.** `ShardChecker` checks the model's invariants at each step of a simulation that could break one. The scenarios `Encoding`, `ShardCollection`,
 `SlotRepair` and `ShardReturn` detect a mutation of each rule of the shard task.

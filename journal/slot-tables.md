@@ -44,8 +44,8 @@ A table says what the holders had. `ok-to-stop`, `node lost` and the removal of 
 
 That alone was a deadlock, in 4% of the simulator's coded seeds. With one member destroyed and another restarted, a pg cannot peer until
 the first is declared lost, so it has no primary to ask. The leader then compares each holder's digest with the locators of the most complete replica.
-Uncollected shards make those differ. A slot that the table calls complete then counts if it has no corrupt shard and at least as many shards as
-there are locators. An old disk with enough garbage passes that test. The first version counted only committed locators. A scenario then gave up a
+Uncollected shards make those differ. A count of the shards then passed an old disk with enough garbage ([OPS-80](bugs/OPS-80.md)), so that replica now
+compares each holder's listing with its locators. The first version counted only committed locators. A scenario then gave up a
 needed shard, because a restart had left the last locator pending on both survivors.
 
 A quarantine cannot wait only for the release of its store. If more than m stores are quarantined, placeholders replace their shards, the slots

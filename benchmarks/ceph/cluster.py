@@ -5,14 +5,13 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 from uuid import uuid4
 
 from harness.local_cluster import reserve_ports
 from harness.processes import run_command, start_process, wait_until
 
 MONITOR_NAMES = "abc"
-OSD_COUNT = 6
-RACK_COUNT = 3
 # Debian does not link Ceph with tcmalloc, which is its default allocator.
 TCMALLOC_PREFIX = (
     "env", "LD_PRELOAD=libtcmalloc_minimal.so.4", f"TCMALLOC_MAX_TOTAL_THREAD_CACHE_BYTES={2**27}"
@@ -20,10 +19,13 @@ TCMALLOC_PREFIX = (
 
 
 class CephCluster(ExitStack):
-    """Three monitors, a manager and six BlueStore OSDs. Leaving the context kills them."""
+    """Three monitors, a manager and BlueStore OSDs. Leaving the context kills them."""
 
-    def __init__(self, directory: Path, osd_size_mib: int = 4096, is_secure: bool = False) -> None:
+    def __init__(self, directory: Path, osd_size_mib: int = 4096, is_secure: bool = False,
+                 osd_count: int = 6, rack_count: int = 3) -> None:
         super().__init__()
+        self.osd_count = osd_count
+        self.rack_count = rack_count
         self.directory = directory
         self.config_path = directory / "ceph.conf"
         self.osd_size_mib = osd_size_mib
@@ -37,14 +39,14 @@ class CephCluster(ExitStack):
         (self.directory / "mgr.x").mkdir()
         self.start_daemon("ceph-mgr", "x")
         with ThreadPoolExecutor() as executor:
-            list(executor.map(self._create_osd, range(OSD_COUNT)))
+            list(executor.map(self._create_osd, range(self.osd_count)))
         self._install_crush_map()
-        self.osd_pids = [self.start_daemon("ceph-osd", osd_id) for osd_id in range(OSD_COUNT)]
+        self.osd_pids = [self.start_daemon("ceph-osd", index) for index in range(self.osd_count)]
         # Backfill and scrubbing would compete with the benchmark.
         self.run_tool("ceph", "config", "set", "mgr", "mgr/balancer/active", "false", "--force")
         for flag in ("noscrub", "nodeep-scrub"):
             self.run_tool("ceph", "osd", "set", flag)
-        wait_until(lambda: self._count_up_osds() == OSD_COUNT, "every OSD to be up")
+        wait_until(lambda: self._count_up_osds() == self.osd_count, "every OSD to be up")
 
     def create_pool(self, name: str, pg_count: int) -> None:
         """Creates a pool with three replicas in distinct racks, and waits until it is clean."""
@@ -52,6 +54,17 @@ class CephCluster(ExitStack):
             "ceph", "osd", "pool", "create", name, pg_count, pg_count, "replicated", "by_rack"
         )
         wait_until(lambda: self._count_clean_pgs(name) == pg_count, f"pool {name} to be clean")
+
+    def create_coded_pool(self, name: str, pg_count: int, k: int, m: int) -> None:
+        """Creates a pool with one shard in each of k+m racks, and waits until it is clean."""
+        self.run_tool("ceph", "osd", "erasure-code-profile", "set", name, "plugin=isa",
+                      f"k={k}", f"m={m}", "crush-failure-domain=rack")
+        self.run_tool("ceph", "osd", "pool", "create", name, pg_count, pg_count, "erasure", name)
+        wait_until(lambda: self._count_clean_pgs(name) == pg_count, f"pool {name} to be clean")
+
+    def list_pgs(self, pool: str) -> list[Any]:
+        listing = json.loads(self.run_tool("ceph", "pg", "ls-by-pool", pool, "-f", "json"))
+        return list(listing.get("pg_stats", []))
 
     def run_tool(self, program: str, *arguments: object) -> bytes:
         return run_command(program, "-c", self.config_path, *arguments).stdout
@@ -67,7 +80,7 @@ class CephCluster(ExitStack):
         command = ("ceph-authtool", self.directory / "keyring")
         run_command(*command, "--create-keyring")
         rights = [word for kind in ("mon", "mgr", "osd") for word in ("--cap", kind, "allow *")]
-        osd_names = [f"osd.{osd_id}" for osd_id in range(OSD_COUNT)]
+        osd_names = [f"osd.{osd_id}" for osd_id in range(self.osd_count)]
         for name in ("mon.", "mgr.x", "client.admin", *osd_names):
             run_command(*command, "--gen-key", "--name", name, *rights)
 
@@ -110,10 +123,11 @@ class CephCluster(ExitStack):
         map_path = self.directory / "crushmap"
         edit_command = ("crushtool", "-i", map_path, "-o", map_path)
         self.run_tool("ceph", "osd", "getcrushmap", "-o", map_path)
-        for osd_id in range(OSD_COUNT):
+        for osd_id in range(self.osd_count):
             run_command(
                 *edit_command, "--add-item", osd_id, 1, f"osd.{osd_id}", "--loc", "root", "default",
-                "--loc", "rack", f"rack{osd_id % RACK_COUNT}", "--loc", "host", f"host{osd_id}",
+                "--loc", "rack", f"rack{osd_id % self.rack_count}",
+                "--loc", "host", f"host{osd_id}",
             )
         run_command(*edit_command, "--create-replicated-rule", "by_rack", "default", "rack")
         self.run_tool("ceph", "osd", "setcrushmap", "-i", map_path)
@@ -122,5 +136,4 @@ class CephCluster(ExitStack):
         return int(json.loads(self.run_tool("ceph", "osd", "stat", "-f", "json"))["num_up_osds"])
 
     def _count_clean_pgs(self, pool: str) -> int:
-        listing = json.loads(self.run_tool("ceph", "pg", "ls-by-pool", pool, "-f", "json"))
-        return sum(pg["state"] == "active+clean" for pg in listing.get("pg_stats", []))
+        return sum(pg["state"] == "active+clean" for pg in self.list_pgs(pool))

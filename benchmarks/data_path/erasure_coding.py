@@ -40,11 +40,12 @@ LAYOUTS = {
 
 
 class CodingBenchmark:
-    def __init__(self, system: Reckon, code: str, options: argparse.Namespace) -> None:
+    def __init__(self, system: Reckon, cluster: LocalCluster, code: str,
+                 options: argparse.Namespace) -> None:
         self.system = system
         self.code = code
         self.options = options
-        self.cluster = LocalCluster(system.directory, 3, LAYOUTS[code].node_count)
+        self.cluster = cluster
         self.printer = CsvPrinter()
 
     def make_load(self, pool: str) -> Load:
@@ -67,7 +68,8 @@ class CodingBenchmark:
         pools = self.cluster.query_json("pool", "list")
         return dict(next(pool for pool in pools if pool["name"] == CODED_POOL))
 
-    def convert_pool(self, command: list[object]) -> None:
+    def convert_pool(self, command: list[object]) -> float:
+        """Returns the seconds that the encoding took."""
         self.cluster.run_cli("pool", "create", CODED_POOL, "--pgs=256")
         preload_objects(command)
         self.cluster.run_cli("pool", "set", CODED_POOL, "--erasure-code", self.code,
@@ -75,9 +77,7 @@ class CodingBenchmark:
         start_time = time.monotonic()
         while not (pool := self.get_coded_pool())["coded_bytes"] or pool["pending_encode_bytes"]:
             time.sleep(0.2)
-        row = {"encoding_s": time.monotonic() - start_time}
-        self.printer.print_row(row | self.measure_space() if self.options.space else row,
-                               code=self.code)
+        return time.monotonic() - start_time
 
     def measure_space(self) -> Row:
         """`used_per_live` omits the spare segment files, which count as free space.
@@ -125,7 +125,9 @@ class CodingBenchmark:
     def run(self) -> None:
         commands = {pool: self.make_load(pool).get_command(self.system)
                     for pool in ("default", CODED_POOL)}
-        self.convert_pool(commands[CODED_POOL])
+        row = {"encoding_s": self.convert_pool(commands[CODED_POOL])}
+        self.printer.print_row(row | self.measure_space() if self.options.space else row,
+                               code=self.code)
         if self.options.runs == 0:
             return
         preload_objects(commands["default"])
@@ -158,7 +160,8 @@ def main() -> None:
     with Reckon("--nodes", layout.node_count, *layout.start_arguments,
                 *(f"--set={setting}" for setting in settings)) as system:
         system.start_cluster()
-        CodingBenchmark(system, options.code, options).run()
+        cluster = LocalCluster(system.directory, 3, layout.node_count)
+        CodingBenchmark(system, cluster, options.code, options).run()
 
 
 if __name__ == "__main__":

@@ -104,9 +104,10 @@ class Reckon(System):
 
 
 class Ceph(System):
-    def __init__(self, osd_size_mib: int, is_secure: bool = False) -> None:
+    def __init__(self, osd_size_mib: int, is_secure: bool = False, **layout: int) -> None:
         super().__init__()
-        self.cluster = self.enter_context(CephCluster(self.directory, osd_size_mib, is_secure))
+        self.cluster = self.enter_context(
+            CephCluster(self.directory, osd_size_mib, is_secure, **layout))
 
     def start_cluster(self) -> None:
         self.cluster.create()

@@ -12,9 +12,11 @@ pg have moved since, its coded objects are lost, also those from before the copy
 That also keeps the set of a store that returns after its successor has failed. Asking before every drop would keep the set of a drained
 node for as long as its slot has a placeholder.
 
-**Open.** The objects read as `corrupt` until `monitor recover` lists their holders again. That needs a damaged majority of the monitors,
-which is outside the fault model. Two other fixes were rejected without an implementation. Refusing the option for coded pools would also refuse its documented use, an absent rack.
+A store that keeps such a set offers it to the primary. While a record is undecodable, the repair reads from the offered sets too, and the store drops its set once the
+slot is intact. The table does not change, and every shard is verified by its hash. The objects read as `corrupt` until that repair has reached them.
+
+Two other fixes were rejected without an implementation. Refusing the option for coded pools would also refuse its documented use, an absent rack.
 Marking every slot incomplete at each epoch jump would make `node lost` wait for a verification that a blocked pg cannot run. The jump
 would have to record that the witnesses were waived.
 
-**Tests.** `test_outdated_slot_table_deletes_no_shard` and `ReleasedStore.*`.
+**Tests.** `test_outdated_slot_table_*` and `ReleasedStore.*`.

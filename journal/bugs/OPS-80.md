@@ -8,7 +8,8 @@
 **Cause.** Without a primary, a slot counts as intact if its set has at least as many shards as the pg has locators. The shards of replaced
 objects satisfy that count.
 
-**Open.** It needs m damaged holders besides the lost one, which is outside the fault model. An exact answer needs the primary's comparison of
-listings, which the monitors would have to repeat.
+**Fix.** If a digest differs, the monitors ask a member with the whole history, or else every replica, to compare the holders' listings with its committed
+and pending locators. A locator that may have been replaced elsewhere is ignored if no holder has a shard of it. Dropping the count without a replacement would have
+demanded `--accept-data-loss` after every recent overwrite.
 
-**Test.** `test_node_lost_counts_no_garbage_of_old_disks`, an expected failure.
+**Tests.** `test_node_lost_counts_no_garbage_of_old_disks` and `ShardRetirement.*Uncollected*`.

@@ -53,7 +53,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [MON-15](MON-15.md) | Fixed | A stale sector in the log stopped a monitor at each start |
 | [MON-16](MON-16.md) | Fixed | A witnessed cold start admitted a node of outdated monitors |
 | [MON-20](MON-20.md) | Fixed | A leftover monitor of 0.3 stopped finalized nodes |
-| [MON-80](MON-80.md) | Partly fixed | An outdated slot table deletes shards |
+| [MON-80](MON-80.md) | Fixed | An outdated slot table deletes shards |
 | [OPS-1](OPS-1.md) | Fixed | `node lost`, `replace`, `drain` and `remove` gave up the last intact copy |
 | [OPS-2](OPS-2.md) | Fixed | `monitor recover` omitted nodes and pools that arrived while the disks were full |
 | [OPS-3](OPS-3.md) | Fixed | `monitor recover` gave up quarantines and pending copies, and accepted a former disk |
@@ -82,7 +82,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [OPS-60](OPS-60.md) | Fixed | `monitor recover` reinstated a cancelled drain |
 | [OPS-61](OPS-61.md) | Fixed | `node drain --cancel` was refused for a half full node |
 | [OPS-70](OPS-70.md) | Fixed | `cluster stop` exited 0 beside daemons that it could not identify |
-| [OPS-80](OPS-80.md) | Open | `node lost` counts the garbage of old disks |
+| [OPS-80](OPS-80.md) | Fixed | `node lost` counts the garbage of old disks |
 | [REC-1](REC-1.md) | Fixed | A lost substitute's copies were never rebuilt |
 | [REC-2](REC-2.md) | Fixed | A quota blocked disputes and `scrub restore` |
 | [REC-3](REC-3.md) | Partly fixed | A full node never copied the deletions that it had missed |

@@ -60,9 +60,10 @@ struct ReplicaUsage {
   bool may_be_incomplete = false;
   // The replica's watermark. Release 0.3 leaves it 0.
   Sequence committed = 0;
-  // These two are 0 except from the primary. The content of the records that have a locator:
+  // The content of the records that have a locator.
   uint64_t coded_bytes = 0;
   // The content of those that are large enough to be encoded but are not yet, whatever their age.
+  // Only the primary reports it.
   uint64_t pending_encode_bytes = 0;
 };
 

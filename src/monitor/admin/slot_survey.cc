@@ -4,7 +4,7 @@
 
 #include "monitor/node_caller.h"
 #include "protocol/replica_messages.h"
-#include "protocol/shard_audit_messages.h"
+#include "protocol/shard_repair_messages.h"
 #include "runtime/task_window.h"
 
 namespace reckon {

@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "runtime/background.h"
+#include "runtime/task_window.h"
 
 namespace reckon {
 
@@ -145,13 +146,18 @@ Task<RecordEncoder::ShardWrites> RecordEncoder::write_shards(ExpectedVersion exp
 
   ShardHeader header = make_shard_header(*record, content->locator, 0);
   collector_.add_candidate(header.get_id(), header.key, context_.node.options.chunk_grace_period);
-  TaskScope tasks;
   std::map<SlotIndex, Future<Result<void>>> writes;
+  // All shards at once would queue ahead of clients' replies, however long the following pause.
+  const size_t page_bytes = context_.node.recovery_throttle.get_max_page_bytes();
+  TaskWindow window(std::max<size_t>(page_bytes / get_shard_size(content->locator), 1));
   for (const SlotIndex slot : list_slot_indexes(context_.list_up_slots())) {
     header.slot = slot;
-    writes[slot] = start_task(tasks, context_.holders.write_shard(context_.pg, context_.table,
-                                                                  {header, content->shards[slot]}));
+    Shard shard{header, content->shards[slot]};
+    co_await window.start_task(
+        forward_result(context_.holders.write_shard(context_.pg, context_.table, std::move(shard)),
+                       writes[slot].get_callback()));
   }
+  co_await window.wait_until_idle();
   SlotSet acknowledged_slots;
   // These refuse only this shard.
   SlotSet refusing_slots;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pg/shards/shard_client.h"
-#include "protocol/shard_audit_messages.h"
+#include "protocol/shard_repair_messages.h"
 
 namespace reckon {
 

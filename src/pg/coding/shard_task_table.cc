@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "pg/coding/shard_rebuilder.h"
 #include "pg/coding/shard_set_comparison.h"
 
 namespace reckon {
@@ -9,6 +10,11 @@ namespace {
 
 // Bounds the memory for listings. A more urgent repair does not wait for those that are running.
 constexpr ptrdiff_t kMaxRepairingPgCount = 4;
+
+template <typename Reply>
+Task<void> send_result(Task<Result<Reply>> task, Responder<Reply> responder) {
+  responder.send_result(co_await task);
+}
 
 }  // namespace
 
@@ -33,11 +39,16 @@ ShardTaskTable::ShardTaskTable(PgHost& host)
       });
   context_.messenger.register_handler<CompareShardSetsRequest>(
       {Role::Monitor}, [this](CompareShardSetsRequest request, auto responder) {
-        comparisons_.spawn(forward_result(
-            compare_shard_sets(context_, host_.get_shard_client(), std::move(request)),
-            [responder = std::move(responder)](const auto& reply) {
-              responder.send_result(reply);
-            }));
+        requests_.spawn(
+            send_result(compare_shard_sets(context_, host_.get_shard_client(), std::move(request)),
+                        std::move(responder)));
+      });
+  context_.messenger.register_handler<RebuildShardsRequest>(
+      {Role::Node}, [this](RebuildShardsRequest request, auto responder) {
+        requests_.spawn(
+            send_result(rebuild_shards(context_, host_.get_shard_client(), std::move(request),
+                                       context_.options.transfer_timeout / 2),
+                        std::move(responder)));
       });
   maintenance_task_.spawn(run_maintenance());
 }

@@ -21,7 +21,7 @@ class ShardTaskTable {
   // Of the pgs of coded pools of which this node is a member and has been the primary.
   std::map<PgId, ShardTask> tasks_;
   TaskScope maintenance_task_;
-  TaskScope comparisons_;
+  TaskScope requests_;
 };
 
 }  // namespace reckon

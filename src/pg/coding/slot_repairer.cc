@@ -3,15 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "pg/coding/shard_rebuilder.h"
 #include "pg/holders/version_scan.h"
 #include "pg/scrub/object_repairer.h"
-#include "runtime/background.h"
 #include "runtime/task_window.h"
 
 namespace reckon {
 namespace {
 
-constexpr size_t kMaxConcurrentRepairCount = 16;
 constexpr size_t kMaxRepairFailureCount = 64;
 
 }  // namespace
@@ -126,47 +125,74 @@ Task<void> SlotRepairer::repair_records() {
   std::ranges::sort(damaged_records_, {}, [&](const DamagedRecord& record) {
     return std::pair(kMaxSlotCount - record.slots.count(), record.id.version - first_version);
   });
-  TaskWindow repairs(kMaxConcurrentRepairCount);
-  for (DamagedRecord& record : damaged_records_) {
-    if (should_stop()) break;
-    co_await repairs.start_task(repair_record(std::move(record)));
+  // Each holder takes the next record when it has finished one, so a slow holder takes few.
+  const NodeId self = context_.node.self.node_id;
+  TaskWindow workers(kMaxSlotCount + 1);
+  co_await workers.start_task(run_worker(self));
+  for (const SlotIndex slot : list_slot_indexes(context_.list_up_slots())) {
+    const NodeId id = context_.table->slots[slot].holders.front().node_id;
+    if (id == self || context_.node.map->get_liveness(id).is_slow) continue;
+    co_await workers.start_task(run_worker(id));
   }
-  co_await repairs.wait_until_idle();
+  co_await workers.wait_until_idle();
+  // Busy holders may have returned records after this node's worker had ended.
+  co_await run_worker(self);
 }
 
-Task<void> SlotRepairer::repair_record(DamagedRecord damaged) {
-  RecoveryThrottle& throttle = context_.node.recovery_throttle;
-  const RecoveryThrottle::Permit permit(throttle, priority_);
+Task<void> SlotRepairer::run_worker(NodeId node_id) {
+  const bool is_local = node_id == context_.node.self.node_id;
+  while (!damaged_records_.empty() && !should_stop()) {
+    DamagedRecord damaged = std::move(damaged_records_.front());
+    damaged_records_.pop_front();
+    const SlotSet slots = damaged.slots & slots_ & context_.list_up_slots();
+    if (slots.none()) continue;
+    const Result<StoredObject> record = co_await context_.read_record(damaged.key);
+    if (record && (!record->info.is_coded() || ShardId::from_locator(record->info) != damaged.id)) {
+      continue;
+    }
+    const Result<Locator> locator = record.and_then(parse_locator);
+    if (!locator) {
+      ++failure_count_;
+      continue;
+    }
+    const Result<RebuildShardsRequest::Reply> reply =
+        co_await request_rebuild(node_id, make_shard_header(*record, *locator, 0), slots);
+    if (reply && reply->is_busy) {
+      RECKON_COUNT_EVENT("pg_shard_rebuilder_busy");
+      damaged_records_.push_front(std::move(damaged));
+      if (damaged_records_.size() <= context_.get_slot_count()) break;
+    } else if (reply) {
+      context_.erase_undecodable_record(damaged.id);
+    } else {
+      const Result<void> repair = co_await restore_shards(*record, *locator, slots);
+      if (!repair) RECKON_COUNT_EVENT("pg_shard_repair_failed");
+      failure_count_ += !repair;
+      if (!is_local) break;
+    }
+  }
+}
+
+Task<Result<RebuildShardsRequest::Reply>> SlotRepairer::request_rebuild(NodeId node_id,
+                                                                        ShardHeader header,
+                                                                        SlotSet slots) {
+  PgContext& node = context_.node;
+  RebuildShardsRequest request{context_.pg, *context_.table, std::move(header),
+                               list_slot_indexes(slots), priority_};
+  if (node_id == node.self.node_id) {
+    co_return co_await rebuild_shards(node, context_.holders, std::move(request), std::nullopt);
+  }
+  RECKON_COUNT_EVENT("pg_shard_rebuild_delegated");
+  // The holder may wait for its permit, for the shards that it reads, and for one that it writes.
+  co_return co_await node.call_peer(node_id, request,
+                                    {3 * node.options.transfer_timeout, Channel::Bulk});
+}
+
+// Only this path may find a shard irreparable, since it notes the holders that it did not ask.
+Task<Result<void>> SlotRepairer::restore_shards(const StoredObject& record, const Locator& locator,
+                                                SlotSet slots) {
+  const RecoveryThrottle::Permit permit(context_.node.recovery_throttle, priority_);
   co_await permit.wait_for_grant();
-  const SlotSet slots = damaged.slots & slots_ & context_.list_up_slots();
-  if (slots.none()) co_return;
-  const MonotonicTime start_time = context_.node.scheduler.get_time();
-  const size_t concurrent_count = throttle.get_granted_count();
-  Result<StoredObject> record = co_await context_.read_record(std::move(damaged.key));
-  if (!record) {
-    ++failure_count_;
-    co_return;
-  }
-  if (!record->info.is_coded() || ShardId::from_locator(record->info) != damaged.id) co_return;
-  const uint64_t size_bytes = record->info.size_bytes;
-  const Result<void> repair = co_await restore_shards(std::move(*record), slots);
-  if (!repair) {
-    RECKON_COUNT_EVENT("pg_shard_repair_failed");
-    ++failure_count_;
-    co_return;
-  }
-  throttle.record_page(size_bytes, concurrent_count,
-                       context_.node.scheduler.get_time() - start_time);
-}
-
-Task<Result<void>> SlotRepairer::restore_shards(StoredObject record, SlotSet slots) {
-  const Result<Locator> locator = parse_locator(record);
-  RECKON_CO_RETURN_IF_ERROR(locator);
-  // The listing has shown that the current holders of `slots` lack the shard.
-  const auto sources = std::make_shared<SlotTable>(*context_.table);
-  for (const SlotIndex slot : list_slot_indexes(slots)) {
-    sources->slots[slot].holders.erase(sources->slots[slot].holders.begin());
-  }
+  const std::shared_ptr<SlotTable> sources = make_repair_sources(*context_.table, slots);
   for (const auto& [slot, holders] : context_.stray_holders) {
     for (const SlotHolder& holder : holders) {
       // An absent store would make every irreparable shard seem only unreachable.
@@ -176,34 +202,19 @@ Task<Result<void>> SlotRepairer::restore_shards(StoredObject record, SlotSet slo
       sources->version = 0;
     }
   }
-  const CodedRecord coded{context_.pg, sources, ShardId::from_locator(record.info), *locator};
-  record_lost_holders();
-  const Result<ShardDecoder> decoder = co_await context_.holders.fetch_shards(coded, slots);
-  if (decoder) context_.erase_undecodable_record(coded.id);
-  if (has_error_code(decoder, ErrorCode::NotFound)) co_await report_undecodable_record(record);
-
-  TaskScope tasks;
-  std::vector<Future<Result<void>>> writes;
-  for (const SlotIndex slot : list_slot_indexes(slots)) {
-    Result<Bytes> data;
-    if (decoder) {
-      const Future<Result<Bytes>> decoding = compute_in_background(
-          context_.node.scheduler, std::bind_front(&ShardDecoder::read_shard, *decoder, slot));
-      data = co_await decoding;
-    } else if (slots.count() == 1) {
-      data = forward_error(decoder);
-    } else {
-      // With fewer than k shards in all, a former holder may still have this one.
-      record_lost_holders();
-      data = co_await context_.holders.restore_shard(coded, slot);
-    }
-    writes.push_back(start_task(tasks, write_shard(record, *locator, slot, std::move(data))));
-  }
+  const CodedRecord coded{context_.pg, sources, ShardId::from_locator(record.info), locator};
   Result<void> result;
-  for (const Future<Result<void>>& write : writes) {
-    const Result<void> write_result = co_await write;
-    if (!write_result) result = write_result;
+  bool has_every_shard = true;
+  // With fewer than k shards in all, a former holder may still have that of one slot.
+  for (const SlotIndex slot : list_slot_indexes(slots)) {
+    record_lost_holders();
+    Result<Bytes> data = co_await context_.holders.restore_shard(coded, slot);
+    has_every_shard &= data.has_value();
+    if (has_error_code(data, ErrorCode::NotFound)) co_await report_undecodable_record(record);
+    const Result<void> write = co_await write_shard(record, locator, slot, std::move(data));
+    if (!write) result = write;
   }
+  if (has_every_shard) context_.erase_undecodable_record(coded.id);
   co_return result;
 }
 

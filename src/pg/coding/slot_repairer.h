@@ -1,6 +1,9 @@
 #pragma once
 
+#include <deque>
+
 #include "pg/coding/slot_verifier.h"
+#include "protocol/shard_repair_messages.h"
 
 namespace reckon {
 
@@ -35,8 +38,14 @@ class SlotRepairer {
   void compare_row(IndexedObject row);
   Task<void> record_gaps();
   Task<void> repair_records();
-  Task<void> repair_record(DamagedRecord damaged);
-  Task<Result<void>> restore_shards(StoredObject record, SlotSet slots);
+  // Lets the node repair one of `damaged_records_` at a time. Another node's worker ends at its
+  // first failure.
+  Task<void> run_worker(NodeId node_id);
+  Task<Result<RebuildShardsRequest::Reply>> request_rebuild(NodeId node_id, ShardHeader header,
+                                                            SlotSet slots);
+  // Follows a failed rebuild. Restores each slot alone, or writes a placeholder for it.
+  Task<Result<void>> restore_shards(const StoredObject& record, const Locator& locator,
+                                    SlotSet slots);
   Task<Result<void>> write_shard(const StoredObject& record, const Locator& locator, SlotIndex slot,
                                  Result<Bytes> data);
   Task<void> report_undecodable_record(const StoredObject& record);
@@ -49,7 +58,8 @@ class SlotRepairer {
   SlotSet slots_;
   size_t priority_;
   std::map<ShardId, ListedShard> listed_shards_;
-  std::vector<DamagedRecord> damaged_records_;
+  // Those that no worker has taken.
+  std::deque<DamagedRecord> damaged_records_;
   // These have no row for some locator.
   SlotSet lacking_slots_;
   IrreparableShards irreparable_shards_;

@@ -67,8 +67,10 @@ class ShardClient::Fetch {
         const auto [node_id, store_id] = holders[index];
         if (is_store_lost(*context_.map, node_id, store_id)) continue;
         const auto liveness = context_.map->get_liveness(node_id);
-        // An incomplete slot is being repaired, and often lacks the shard.
-        const bool is_doubtful = !table.slots[slot].is_complete && !is_background_;
+        // The holder of an incomplete or moving slot is being repaired, and often lacks the shard.
+        const bool is_new_holder = index == 0 && holders.size() > 1;
+        const bool is_doubtful =
+            !is_background_ && (!table.slots[slot].is_complete || is_new_holder);
         const bool is_slow = liveness.is_slow || is_doubtful ||
                              (avoids_overdue_holders && client_.was_overdue(node_id));
         const HolderHealth health = is_slow ? HolderHealth::Slow : HolderHealth::Fast;
@@ -82,13 +84,16 @@ class ShardClient::Fetch {
 
   void send_requests() {
     const std::vector<size_t> indexes = planner_.plan_requests();
-    if (!indexes.empty() && !hedge_timer_.is_running()) {
-      // A repair reads no extra shard unless a holder is unresponsive.
-      hedge_timer_.start(
-          is_background_ ? context_.options.transfer_timeout / 2 : client_.get_hedge_delay(),
-          [this] { mark_requests_overdue(); });
-    }
+    if (!indexes.empty()) start_hedge_timer();
     for (const size_t index : indexes) tasks_.spawn(read_shard(index));
+  }
+
+  void start_hedge_timer() {
+    if (hedge_timer_.is_running()) return;
+    // A repair reads no extra shard unless a holder is unresponsive.
+    hedge_timer_.start(
+        is_background_ ? context_.options.transfer_timeout / 2 : client_.get_hedge_delay(),
+        [this] { mark_requests_overdue(); });
   }
 
   void mark_requests_overdue() {
@@ -103,6 +108,14 @@ class ShardClient::Fetch {
 
   Task<void> read_shard(size_t index) {
     Request& request = requests_[index];
+    SendWindow& window = client_.background_reads_;
+    SendPermit permit;
+    // A request to a holder that is down would keep its permit until the timeout.
+    if (is_background_ && request.node_id != context_.self.node_id &&
+        context_.map->get_liveness(request.node_id).is_up) {
+      co_await permit.acquire(window, context_.scheduler.get_time());
+      start_hedge_timer();
+    }
     request.state = RequestState::Pending;
     const MonotonicTime send_time = context_.scheduler.get_time();
     const ReadShardRequest message{request.target, record_.id, false, is_background_};
@@ -112,6 +125,8 @@ class ShardClient::Fetch {
     Result<ReadShardRequest::Reply> reply =
         co_await client_.call_holder(request.node_id, message, options);
     request.state = RequestState::Idle;
+    if (permit.is_granted()) window.record_sample({send_time, context_.scheduler.get_time()});
+    permit.release();
     if (reply && !is_background_) {
       client_.reply_latency_.record_latency(context_.scheduler.get_time() - send_time);
     }

@@ -75,6 +75,10 @@ class ShardClient {
   ShardService& local_service_;
   // Of the replies for which a get waited.
   LatencyEstimator reply_latency_{context_.options.shards.min_hedge_delay};
+  // Bounds the queue that repairs add to gets. The pacer alone allows a delay as long as a whole
+  // step, which a get would meet at each of its holders. See journal/coded-repair.md.
+  SendWindow background_reads_{context_.scheduler,
+                               {.target_delay = 12ms, .min_limit = 3, .initial_limit = 8}};
   // When each holder last failed to answer a get in time.
   absl::flat_hash_map<NodeId, MonotonicTime> overdue_times_;
 };

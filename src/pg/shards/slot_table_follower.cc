@@ -4,7 +4,7 @@
 
 #include "common/event_counter.h"
 #include "map/placement.h"
-#include "protocol/shard_audit_messages.h"
+#include "protocol/shard_repair_messages.h"
 
 namespace reckon {
 namespace {

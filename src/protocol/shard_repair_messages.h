@@ -1,8 +1,9 @@
 #pragma once
 
-// Messages that find out which stores have a pg's shards when its slot table does not tell. Feature
+// Messages that find out which stores have a pg's shards, and that restore missing ones. Feature
 // level 5.
 
+#include "protocol/shard.h"
 #include "protocol/slot_table.h"
 #include "runtime/transport.h"
 
@@ -35,6 +36,29 @@ struct StrayShardSetNotice {
   PgId pg;
   SlotIndex slot = 0;
   SlotHolder holder;
+};
+
+// From the primary of `pg` to a holder, which spreads a repair over the links of the pg's nodes.
+// The receiver copies or reconstructs one record's shards of `slots`, and writes them to their
+// current holders. After a failure, some may have been written.
+struct RebuildShardsRequest {
+  static constexpr MessageType kType{912};
+  struct Reply {
+    // Other background work has kept the receiver from starting.
+    bool is_busy = false;
+  };
+
+  PgId pg;
+  SlotTable table;
+  // Of any shard of the record.
+  ShardHeader header;
+  std::set<SlotIndex> slots;
+  // Lower is more urgent, as in the sender's own queue.
+  uint64_t priority = 0;
+
+  bool is_valid() const {
+    return !pg.is_shard_set() && (slots.empty() || *slots.rbegin() < table.slots.size());
+  }
 };
 
 }  // namespace reckon

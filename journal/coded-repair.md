@@ -1,0 +1,55 @@
+# Repairing and encoding beside clients
+
+## Problem
+
+Erasure coding required a foreground p99 of at most 1.5 times that without encoding or repair, and a rack's repair within twice its least time.
+The read p99 during a conversion was 2.2 times that before it, and no rack had been repaired under load.
+
+All figures here are simulated, by `CodingLoad` and `RackRepairLoad` of `load_test`, on links of 6 or 12 MB/s. One shard of a 1 MiB record takes 21 ms on the slower
+link, so these tests show queues that fast links hide.
+
+## Encoding
+
+**Wrong guess: that the encoder caused the factor of 2.2.** With the pool fully coded and encoding suspended, the read p99 was 166 ms, against 81 ms for
+replicas and about 150 ms during the conversion. A member receives 7/8 of a record before it sends it, so a coded get crosses a slow link twice.
+
+The encoder had a cost of its own, which records of 256 KiB hid. A second test converts records of 1 MiB, while clients use objects that are too small to be coded.
+A step wrote all eleven shards at once, and the pacer could only pause after that burst. Now a step has only its share of the pacer's window in flight.
+
+| Shards in flight | Read p99 over that before | Write p99 over that before | Encoded after, s |
+|---|---|---|---|
+| All | 3.2 | 3.7 | 18 |
+| The window's share, and at least two | 1.21 | 1.94 | 17 |
+| **The window's share, and at least one;** three seeds | 1.16, 1.26, 1.35 | 1.56, 1.29, 1.24 | 18, 19, 19 |
+
+## Repair
+
+A rack of two nodes is destroyed among 30, with 6,000 records of 256 KiB in 512 pgs, under 30 operations a second. The least time is 7.8 s: k+1 shards for
+each lost one, received evenly by the other nodes. The clients take another eighth of the links, which it does not count.
+
+| Variant | Half, s | 90%, s | Last, s | Read p99 over that before |
+|---|---|---|---|---|
+| Only primaries reconstruct | 9.0 | 16.5 | 26.5 | 2.4 |
+| **Each holder of the pg takes the next record when it is free** | 9.0 | 15.5 | 19.5 | 2.7 |
+| That, and a step fetches only its share of the pacer's window | 9.5 | 16.0 | 19.0 | 2.5 |
+| That, and gets report each shard's latency to the pacer | | | 18.5, 19.0 | 3.0, 2.8 |
+| Instead, the pacer's policy for encoding | | | 46 | 0.9 |
+| Instead, the pacer's window fixed at 256 KiB | | | 24 | 1.2 |
+| Instead, a window of shard reads that allows 25 ms of queue | | | 18.0 | 1.9 |
+| **The same with 12 ms;** three seeds | | | 19, 19, 20 | 1.13, 1.77, 1.42 |
+
+- The primary with the most affected pgs had ended last. A node holds eleven times as many slots as it leads pgs, so the holders' shares are nearly even, and a slow
+  holder takes fewer records. Without clients, one node's repair fell from 1.8 to 1.4 times its least.
+- A holder's write is no new step of [the protocol](shard-protocol.md): it is verified by its hash, and the model has delayed writes. After any failure the primary
+  repeats the record itself, and only that path writes a placeholder.
+- The pacer's window grew throughout, because a step is late only at twice its usual duration. That gained a fifth of the time for more than twice the p99, since a
+  get waits for the longest of eight queues. The window of shard reads steers by the delay of one shard.
+- Gets first asked the new holder of a moving slot, which lacked the shard in a fifth of them. They now prefer parity.
+
+**Under load the repair takes 2.5 times its least, and one seed of three misses the p99;** about 400 reads decide each. The write p99 is 1.4 to 1.5 times that before.
+On links with one queue the two aims conflict: the repair averages 41% of each link here, and no variant that was faster kept the p99.
+
+## The CPU time of a coded get
+
+A second profile, of 12 nodes at 300 uncached gets of 700 kB a second, was as flat as [the first](coded-reads.md#where-the-time-goes). Context switches and wake-ups take 25%,
+sends 19%, the submission of direct reads 11%, and joining the shards less than 5%. No change to one function would gain a tenth, so none was made. Fewer calls need a smaller k or another layout.
