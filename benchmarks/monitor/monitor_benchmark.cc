@@ -99,6 +99,7 @@ class Benchmark {
   void run_phases() {
     fmt::print("{:15}{:>7}{:>8}{:>7}{:>7}{:>7}{:>10}{:>6}{:>10}{:>7}\n", "phase", "s", "calls/s",
                "leader", "other", "epochs", "elections", "stall", "heartbeat", "late");
+    std::fflush(stdout);
     run_task(update_map());
     measure_phase("registrations", register_nodes());
     measure_phase("pool creation", create_pool());

@@ -34,7 +34,9 @@ class StatelessMonitor final : public StateMachine {
 
   Bytes apply_command(const Bytes& /*command*/) override { return {}; }
   void skip_identifiers(uint64_t /*count*/) override {}
-  Bytes save_snapshot() const override { return {}; }
+  paxos::SnapshotEncoder capture_snapshot() const override {
+    return [] { return Bytes(); };
+  }
   Result<void> load_snapshot(const Bytes& /*snapshot*/) override { return {}; }
   WitnessSet get_witnesses() const override { return {}; }
   void start_leading() override { loop_.stop(); }

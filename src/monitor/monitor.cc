@@ -126,7 +126,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     publisher_.schedule_publication();
   }
 
-  Bytes save_snapshot() const override { return state_.save_snapshot(); }
+  paxos::SnapshotEncoder capture_snapshot() const override { return state_.capture_snapshot(); }
 
   Result<void> load_snapshot(const Bytes& snapshot) override {
     if (Result<void> loaded =

@@ -102,10 +102,14 @@ void Applier::save_snapshot_if_due() {
   if (bytes_since_snapshot_ <= threshold_bytes || storage_.is_writing_snapshot()) return;
   RECKON_COUNT_EVENT("paxos_snapshot_saved");
   bytes_since_snapshot_ = 0;
-  storage_.save_snapshot(
-      applied_index_, encode_stored(Snapshot{storage_.get_log().get_position(applied_index_),
-                                             members_, skipped_generation_,
-                                             state_machine_.save_snapshot(), history_.lineages}));
+  Snapshot snapshot{storage_.get_log().get_position(applied_index_), members_, skipped_generation_,
+                    Bytes(), history_.lineages};
+  storage_.encode_snapshot(
+      applied_index_,
+      [snapshot = std::move(snapshot), encode_state = state_machine_.capture_snapshot()]() mutable {
+        snapshot.state = encode_state();
+        return encode_stored(std::exchange(snapshot, {}));
+      });
 }
 
 }  // namespace reckon::paxos

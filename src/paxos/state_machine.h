@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <span>
 #include <vector>
 
@@ -25,6 +27,8 @@ struct WitnessSet {
   uint32_t max_absent_count = 0;
 };
 
+using SnapshotEncoder = absl::AnyInvocable<Bytes()>;
+
 // The replicated state. The replica never calls these methods from inside propose(),
 // replace_member() or confirm_leadership(), and they may call those three.
 class StateMachine {
@@ -41,7 +45,8 @@ class StateMachine {
   // reused, by `count`.
   virtual void skip_identifiers(uint64_t count) = 0;
 
-  virtual Bytes save_snapshot() const = 0;
+  // Captures the current state quickly. The replica calls the result once, on another thread.
+  virtual SnapshotEncoder capture_snapshot() const = 0;
   // Replaces the whole state. After a cold start it need not descend from the current state.
   virtual Result<void> load_snapshot(const Bytes& snapshot) = 0;
 

@@ -99,7 +99,18 @@ void Storage::save_snapshot(uint64_t index, Bytes encoded_snapshot) {
   if (!std::exchange(is_writing_snapshot_, true)) tasks_.spawn(write_snapshot());
 }
 
+void Storage::encode_snapshot(uint64_t index, SnapshotEncoder encode) {
+  encoding_task_.spawn(run_encoder(index, std::move(encode)));
+}
+
+Task<void> Storage::run_encoder(uint64_t index, SnapshotEncoder encode) {
+  const Future<Bytes> encoding = compute_in_background(scheduler_, std::move(encode));
+  save_snapshot(index, co_await encoding);
+}
+
 void Storage::install_snapshot(const PaxosPosition& position, Bytes encoded_snapshot) {
+  // Its result would belong to the replaced log.
+  encoding_task_.cancel_all();
   log_.reset(position);
   state_.commit_index = position.index;
   limit_written_indexes(0);
@@ -144,14 +155,13 @@ bool Storage::is_replacement_due() const {
           padding_bytes_ > std::max(max_padding_bytes_, log_file_size_ / 2));
 }
 
-Bytes Storage::make_log_record(uint64_t previous_index) {
+LogRecord Storage::make_log_record(uint64_t previous_index) {
   submitted_index_ = log_.get_last_index();
-  return make_record(encode_stored(
-      LogRecord{state_, log_.get_position(previous_index), log_.read_after(previous_index)}));
+  return {state_, log_.get_position(previous_index), log_.read_after(previous_index)};
 }
 
 Task<void> Storage::append_log_record() {
-  const Bytes unpadded = make_log_record(log_file_index_);
+  const Bytes unpadded = make_record(encode_stored(make_log_record(log_file_index_)));
   const Bytes record = pad_record(unpadded);
   padding_bytes_ += record.size() - unpadded.size();
   const uint64_t offset = std::exchange(log_file_size_, log_file_size_ + record.size());
@@ -166,18 +176,21 @@ Task<void> Storage::append_log_record() {
 
 Task<void> Storage::replace_log_file() {
   const uint64_t base_index = *durable_snapshot_index_;
-  const Bytes unpadded = make_log_record(base_index);
-  const Bytes record = pad_record(unpadded);
-  const auto write = compute_in_background(scheduler_, [&file_system = file_system_, record] {
-    return replace_file(file_system, kLogFileName, record.view()).and_then([&] {
-      return file_system.open_file(kLogFileName, OpenMode::Existing);
-    });
-  });
-  const Result<std::shared_ptr<File>> file = co_await write;
+  // The log can be as large as a snapshot.
+  const auto write = compute_in_background(
+      scheduler_, [&file_system = file_system_, contents = make_log_record(base_index)]() mutable {
+        const Bytes unpadded = make_record(encode_stored(std::exchange(contents, {})));
+        return std::pair(
+            replace_file(file_system, kLogFileName, pad_record(unpadded).view()).and_then([&] {
+              return file_system.open_file(kLogFileName, OpenMode::Existing);
+            }),
+            unpadded.size());
+      });
+  const auto [file, unpadded_size] = co_await write;
   if (file) {
     log_file_ = *file;
-    log_file_size_ = record.size();
-    padding_bytes_ = record.size() - unpadded.size();
+    log_file_size_ = round_up_to_sector(unpadded_size);
+    padding_bytes_ = log_file_size_ - unpadded_size;
     log_file_base_index_ = base_index;
     co_return finish_log_write();
   }

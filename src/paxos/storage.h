@@ -1,6 +1,7 @@
 #pragma once
 
 #include "paxos/disk_format.h"
+#include "paxos/state_machine.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
 
@@ -25,7 +26,9 @@ class Storage {
   PaxosPosition get_snapshot_position() const { return log_.get_position(snapshot_index_); }
   // Returns the end of the part of the log that is on disk, or a zero position.
   PaxosPosition get_durable_position() const;
-  bool is_writing_snapshot() const { return is_writing_snapshot_; }
+  bool is_writing_snapshot() const {
+    return is_writing_snapshot_ || encoding_task_.get_task_count() > 0;
+  }
   // Returns for how many calls of handle_tick() the log has been waiting for one write.
   uint64_t get_waiting_tick_count() const { return waiting_tick_count_; }
   void handle_tick() { waiting_tick_count_ += is_write_scheduled_ || is_writing_log_; }
@@ -41,6 +44,8 @@ class Storage {
 
   // Stores a snapshot of this log through `index`, and then truncates the log.
   void save_snapshot(uint64_t index, Bytes encoded_snapshot);
+  // The same, once `encode` has run on a background thread.
+  void encode_snapshot(uint64_t index, SnapshotEncoder encode);
   // Replaces the log and the commit index by another monitor's snapshot.
   void install_snapshot(const PaxosPosition& position, Bytes encoded_snapshot);
 
@@ -53,10 +58,11 @@ class Storage {
   void write_log();
   bool can_append() const;
   bool is_replacement_due() const;
-  Bytes make_log_record(uint64_t previous_index);
+  LogRecord make_log_record(uint64_t previous_index);
   Task<void> append_log_record();
   Task<void> replace_log_file();
   void finish_log_write();
+  Task<void> run_encoder(uint64_t index, SnapshotEncoder encode);
   Task<void> write_snapshot();
 
   Scheduler& scheduler_;
@@ -91,6 +97,7 @@ class Storage {
   bool is_writing_snapshot_ = false;
 
   LifetimeGuard guard_;
+  TaskScope encoding_task_;
   TaskScope tasks_;
 };
 

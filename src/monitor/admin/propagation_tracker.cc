@@ -26,7 +26,7 @@ PropagationTracker::PropagationTracker(const std::set<std::string>& gateway_name
 
 void PropagationTracker::record_heartbeat(NodeId id, const RelayedHeartbeat& heartbeat,
                                           bool has_leader, MonotonicTime time) {
-  NodeState& node = nodes_[id];
+  NodeState& node = nodes_.contains(id) ? nodes_.at(id) : nodes_.set_value(id, {});
   if (heartbeat.boot_id < node.boot_id) return;
   if (heartbeat.boot_id != node.boot_id) node = {heartbeat.boot_id};
   node.key_version = std::max(node.key_version, heartbeat.access_key_version);
@@ -66,17 +66,15 @@ std::set<std::string> PropagationTracker::list_gateway_names() const {
 }
 
 bool PropagationTracker::has_node_confirmed(NodeId id, BootId boot_id, uint64_t key_version) const {
-  const auto node = nodes_.find(id);
-  return node != nodes_.end() && node->second.boot_id == boot_id &&
-         node->second.key_version >= key_version;
+  const NodeState* const node = nodes_.find_value(id);
+  return node != nullptr && node->boot_id == boot_id && node->key_version >= key_version;
 }
 
 MonotonicTime PropagationTracker::get_outage_time(NodeId id, MonotonicTime time) const {
-  const auto node = nodes_.find(id);
-  if (node == nodes_.end()) return time;
-  const std::optional<MonotonicTime>& contact_time = node->second.contact_time;
-  return contact_time && time - *contact_time < kMaxLeaderContactAge ? node->second.return_time
-                                                                     : time;
+  const NodeState* const node = nodes_.find_value(id);
+  if (node == nullptr) return time;
+  const std::optional<MonotonicTime>& contact_time = node->contact_time;
+  return contact_time && time - *contact_time < kMaxLeaderContactAge ? node->return_time : time;
 }
 
 bool PropagationTracker::has_extended_lease(MonotonicTime time,

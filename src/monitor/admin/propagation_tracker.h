@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/relay_messages.h"
+#include "monitor/state/node_table.h"
 #include "protocol/access_messages.h"
 
 namespace reckon {
@@ -61,7 +62,7 @@ class PropagationTracker {
     MonotonicTime time;
   };
 
-  std::map<NodeId, NodeState> nodes_;
+  NodeTable<NodeState> nodes_;
   // The last polls by name and sender. The default sender also stands for the polls to earlier
   // leaders.
   std::map<std::string, std::map<Sender, Poll>> gateways_;

@@ -88,9 +88,8 @@ void FailureDetector::ignore_reports(NodeId id, Duration duration) {
 }
 
 std::optional<DownReason> FailureDetector::get_suspicion(NodeId id) const {
-  const auto entry = observations_.find(id);
-  if (entry == observations_.end()) return std::nullopt;
-  return entry->second.get_suspicion();
+  const Observation* const observation = observations_.find_value(id);
+  return observation != nullptr ? observation->get_suspicion() : std::nullopt;
 }
 
 std::vector<std::pair<NodeId, DownReason>> FailureDetector::list_suspicions() const {
@@ -107,9 +106,8 @@ bool FailureDetector::is_reported_slow(NodeId id) const {
 }
 
 const FailureDetector::Heartbeat* FailureDetector::find_heartbeat(NodeId id) const {
-  const auto entry = observations_.find(id);
-  if (entry == observations_.end()) return nullptr;
-  const Observation& observation = entry->second;
+  if (!observations_.contains(id)) return nullptr;
+  const Observation& observation = observations_.at(id);
   return observation.heartbeat && !observation.process_fault ? &*observation.heartbeat : nullptr;
 }
 
@@ -135,9 +133,9 @@ std::set<NodeId> FailureDetector::list_absent_peers(NodeId id, const ClusterMap&
 }
 
 FailureDetector::Observation& FailureDetector::get_observation(NodeId id) {
-  const auto [entry, is_new] = observations_.try_emplace(id);
-  if (is_new) entry->second.heartbeat_time = now_;
-  return entry->second;
+  Observation* const observation = observations_.find_value(id);
+  return observation != nullptr ? *observation
+                                : observations_.set_value(id, {.heartbeat_time = now_});
 }
 
 bool FailureDetector::is_late(const Observation& observation) const {
@@ -146,7 +144,7 @@ bool FailureDetector::is_late(const Observation& observation) const {
 
 void FailureDetector::advance_time(Duration elapsed, const ClusterMap& map) {
   now_ += elapsed;
-  std::erase_if(observations_, [&](const auto& entry) { return !map.find_node(entry.first); });
+  observations_.erase_ids([&](NodeId id) { return !map.find_node(id); });
   compute_median_latencies(map);
   const bool are_heartbeats_late = detect_silence(map);
   evaluate_links(map);

@@ -2,6 +2,7 @@
 
 #include "monitor/liveness/peer_reports.h"
 #include "monitor/monitor_options.h"
+#include "monitor/state/node_table.h"
 #include "protocol/cluster_status.h"
 #include "protocol/latency_limit.h"
 
@@ -52,7 +53,6 @@ class FailureDetector {
 
  private:
   struct Observation {
-    std::optional<Heartbeat> heartbeat;
     Duration heartbeat_time{};
     // ProcessExited or HeartbeatTimeout. The next heartbeat clears it.
     std::optional<DownReason> process_fault;
@@ -78,6 +78,8 @@ class FailureDetector {
     Duration congested_until{};
     // The node was one end of a tie-break, and loses the next one against any other node.
     Duration distrusted_until{};
+    // Last, so that the fields that each tick reads share few cache lines.
+    std::optional<Heartbeat> heartbeat;
 
     std::optional<DownReason> get_suspicion() const {
       if (process_fault) return process_fault;
@@ -143,7 +145,7 @@ class FailureDetector {
   Duration median_write_latency_{};
   // The nodes with a link to a node that is up, which is silent or needs a monitor as its relay.
   std::set<NodeId> nodes_with_failing_link_;
-  std::map<NodeId, Observation> observations_;
+  NodeTable<Observation> observations_;
 };
 
 // Returns whether a node that is down for `reason` still sends heartbeats.

@@ -12,6 +12,8 @@ namespace {
 
 // About one heartbeat interval.
 constexpr Duration kSlowNodeInterval = 100ms;
+// A tick visits every node, so from 2,000 nodes on this keeps its share of the loop constant.
+constexpr Duration kMinTickIntervalPerNode = 10us;
 
 // A heartbeat proves that a node is still alive only if it follows the epoch that marked the node
 // down or lost. A delayed earlier one would bring a dead node back, and undo `reckon node lost`.
@@ -114,10 +116,9 @@ void LivenessService::admit_process(StateDraft& draft, NodeId id) {
 }
 
 LivenessService::NodeState& LivenessService::get_node_state(NodeId id) {
-  if (const auto entry = node_states_.find(id); entry != node_states_.end()) return entry->second;
+  if (NodeState* const state = node_states_.find_value(id)) return *state;
   const NodeRecord record = context_.state.get_node_record(id);
-  return node_states_.try_emplace(id, FlapDamper(options_, record), record.down_duration)
-      .first->second;
+  return node_states_.set_value(id, {FlapDamper(options_, record), record.down_duration});
 }
 
 bool LivenessService::is_current_process(NodeId id, BootId boot_id) const {
@@ -132,11 +133,13 @@ bool LivenessService::is_holding_down(NodeId id) {
 Task<void> LivenessService::run_ticks() {
   while (true) {
     const MonotonicTime start_time = context_.scheduler.get_time();
-    co_await sleep_for(context_.scheduler, options_.tick_interval);
+    const Duration interval = std::max<Duration>(
+        options_.tick_interval,
+        std::ssize(context_.state.get_map()->get_nodes()) * kMinTickIntervalPerNode);
+    co_await sleep_for(context_.scheduler, interval);
     // While this process was paused or starved it could not hear the nodes, so that time is
     // omitted.
-    const Duration elapsed =
-        std::min(context_.scheduler.get_time() - start_time, 2 * options_.tick_interval);
+    const Duration elapsed = std::min(context_.scheduler.get_time() - start_time, 2 * interval);
 
     const ClusterMap& map = *context_.state.get_map();
     detector_.set_monitor_missing(context_.replica.get_status().quorum.size() <

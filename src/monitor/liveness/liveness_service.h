@@ -82,7 +82,7 @@ class LivenessService {
   // The number of suspects that were up at the last tick, and when it last rose.
   size_t suspect_count_ = 0;
   MonotonicTime last_suspicion_time_;
-  std::map<NodeId, NodeState> node_states_;
+  NodeTable<NodeState> node_states_;
   std::set<NodeId> held_down_nodes_;
   // By rack. Not replicated, so an election restarts it.
   std::map<std::string, Duration, std::less<>> rack_down_durations_;

@@ -21,7 +21,7 @@ class LogReplayer final : public paxos::StateMachine {
   }
 
   void skip_identifiers(uint64_t count) override { state_.skip_identifiers(count); }
-  Bytes save_snapshot() const override { return state_.save_snapshot(); }
+  paxos::SnapshotEncoder capture_snapshot() const override { return state_.capture_snapshot(); }
   Result<void> load_snapshot(const Bytes& encoded) override {
     return state_.load_snapshot(encoded);
   }

@@ -1,6 +1,13 @@
 #include "monitor/state/edit_queue.h"
 
 namespace reckon {
+namespace {
+
+// A registration or a pool creation visits every node or pool, so thousands of them in one loop
+// iteration would cost the leadership. The failure of a zone takes far less, and so one epoch.
+constexpr Duration kMaxBatchDuration = 50ms;
+
+}  // namespace
 
 Future<Result<Epoch>> EditQueue::commit_edit(Edit edit) {
   Future<Result<Epoch>> result;
@@ -13,9 +20,14 @@ Task<void> EditQueue::commit_batches() {
   while (!pending_edits_.empty()) {
     co_await wait_for_iteration_end(context_.scheduler);
 
-    std::vector<PendingEdit> batch = std::exchange(pending_edits_, {});
+    const MonotonicTime deadline = context_.scheduler.get_time() + kMaxBatchDuration;
+    std::vector<PendingEdit> batch;
     StateDraft draft(context_.state);
-    for (PendingEdit& pending : batch) pending.result = pending.edit(draft);
+    do {
+      batch.push_back(std::move(pending_edits_.front()));
+      pending_edits_.pop_front();
+      batch.back().result = batch.back().edit(draft);
+    } while (!pending_edits_.empty() && context_.scheduler.get_time() < deadline);
     draft.restore_required_nodes();
     const Result<Epoch> epoch = co_await commit_draft(draft);
     for (PendingEdit& pending : batch) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "monitor/monitor_context.h"
 #include "monitor/state/state_draft.h"
 
@@ -28,7 +30,7 @@ class EditQueue {
   Task<Result<Epoch>> commit_draft(const StateDraft& draft);
 
   const MonitorContext& context_;
-  std::vector<PendingEdit> pending_edits_;
+  std::deque<PendingEdit> pending_edits_;
   TaskScope tasks_;
 };
 

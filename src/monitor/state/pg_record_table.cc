@@ -86,8 +86,8 @@ Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_recor
                         encodings.size(), id);
     }
     table.ordinals_.update_pool(*pool);
-    for (const std::string& encoding : encodings) {
-      Result<PgRecord> record = decode_stored<PgRecord>(Bytes::copy_from(encoding));
+    for (const Bytes& encoding : encodings) {
+      Result<PgRecord> record = decode_stored<PgRecord>(encoding);
       RECKON_RETURN_IF_ERROR(record);
       std::vector<PgRecord>& records = table.records_[id];
       records.push_back(std::move(*record));
@@ -103,7 +103,7 @@ void PgRecordTable::update_pools(const ClusterMap& map) {
   ordinals_.erase_deleted_pools(map);
   std::erase_if(records_, is_deleted);
   std::erase_if(encoded_records_, is_deleted);
-  const std::string default_encoding(encode_stored(PgRecord{}).view());
+  const Bytes default_encoding = encode_stored(PgRecord{});
   for (const PoolInfo& pool : map.get_pools()) {
     const auto encodings =
         encoded_records_.try_emplace(pool.id, get_pg_count(pool), default_encoding);
@@ -223,10 +223,7 @@ void PgRecordTable::change_all_records(const std::function<void(PgRecord&)>& cha
 }
 
 void PgRecordTable::encode_record(PgId pg) {
-  const PgRecord& record = *find_record(pg);
-  std::string& encoding = encoded_records_[pg.pool][ordinals_.find_ordinal(pg).value()];
-  encoding.resize(get_stored_size(record));
-  encode_stored_to(record, encoding.data());
+  encoded_records_[pg.pool][ordinals_.find_ordinal(pg).value()] = encode_stored(*find_record(pg));
 }
 
 Sequence compute_max_purge_floor(const PgRecord& record) {

@@ -23,7 +23,7 @@ class PgRecordTable {
  public:
   // The records of each pool, by ordinal.
   using Records = std::map<PoolId, std::vector<PgRecord>>;
-  using EncodedRecords = std::map<PoolId, std::vector<std::string>>;
+  using EncodedRecords = std::map<PoolId, std::vector<Bytes>>;
 
   // Restores the result of get_encoded_records() under `map`.
   static Result<PgRecordTable> decode_records(EncodedRecords encoded_records,
@@ -70,8 +70,8 @@ class PgRecordTable {
 
   PgOrdinals ordinals_;
   Records records_;
-  // Updated with each change, while the record is in the CPU cache, so that a snapshot does not
-  // hold the event loop to encode them all (journal/monitor-load.md).
+  // Updated with each change, while the record is in the CPU cache, so that a snapshot only
+  // shares them on the event loop (journal/monitor-load.md).
   EncodedRecords encoded_records_;
   // For each abandoned store, one such pg of each pool.
   std::map<StoreId, std::map<PoolId, PgId>> abandoning_pgs_;

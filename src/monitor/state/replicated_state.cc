@@ -166,19 +166,22 @@ void ReplicatedState::skip_identifiers(uint64_t count) {
   pg_records_.restore_purge_floors(get_map()->get_feature_level());
 }
 
-Bytes ReplicatedState::save_snapshot() const {
+paxos::SnapshotEncoder ReplicatedState::capture_snapshot() const {
   MapArchiveSnapshot archive = archive_.make_snapshot(get_map()->get_feature_level());
-  const SlotTableSet::EncodedTables& slot_tables = slot_tables_.get_encoded_tables();
-  return encode_stored(
-      Snapshot{.history = history_.make_snapshot(),
-               .archive = std::move(archive.deltas),
-               .node_records = node_records_,
-               .cluster_record = cluster_record_,
-               .pg_records = encode_stored(pg_records_.get_encoded_records()),
-               .change_log = change_log_,
-               .archived_deltas = std::move(archive.archived_deltas),
-               .pg_usage = pg_usage_,
-               .slot_tables = slot_tables.empty() ? Bytes() : encode_stored(slot_tables)});
+  return [snapshot = Snapshot{.history = history_.make_snapshot(),
+                              .archive = std::move(archive.deltas),
+                              .node_records = node_records_,
+                              .cluster_record = cluster_record_,
+                              .change_log = change_log_,
+                              .archived_deltas = std::move(archive.archived_deltas),
+                              .pg_usage = pg_usage_},
+          records = pg_records_.get_encoded_records(),
+          tables = slot_tables_.get_encoded_tables()]() mutable {
+    // The copies are freed on this thread too.
+    snapshot.pg_records = encode_stored(std::exchange(records, {}));
+    if (!tables.empty()) snapshot.slot_tables = encode_stored(std::exchange(tables, {}));
+    return encode_stored(std::exchange(snapshot, {}));
+  };
 }
 
 Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
@@ -216,8 +219,13 @@ ClusterSettings ReplicatedState::get_settings() const {
 }
 
 NodeRecord ReplicatedState::get_node_record(NodeId id) const {
+  const NodeRecord* const record = find_node_record(id);
+  return record != nullptr ? *record : NodeRecord{};
+}
+
+const NodeRecord* ReplicatedState::find_node_record(NodeId id) const {
   const auto record = node_records_.find(id);
-  return record == node_records_.end() ? NodeRecord{} : record->second;
+  return record == node_records_.end() ? nullptr : &record->second;
 }
 
 }  // namespace reckon

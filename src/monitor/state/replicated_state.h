@@ -6,6 +6,7 @@
 #include "monitor/state/map_archive.h"
 #include "monitor/state/pg_record_table.h"
 #include "monitor/state/slot_table_set.h"
+#include "paxos/state_machine.h"
 #include "protocol/access_messages.h"
 #include "protocol/cluster_status.h"
 #include "protocol/mount_point.h"
@@ -121,7 +122,10 @@ class ReplicatedState {
   void set_pg_record(PgId pg, PgRecord record) { pg_records_.set_record(pg, std::move(record)); }
   void set_slot_table(PgId pg, SlotTable table) { slot_tables_.set_table(pg, std::move(table)); }
 
-  Bytes save_snapshot() const;
+  // Copies the state, except for the bytes of the records and tables, which it shares. Any thread
+  // may then call the result, once, to encode it.
+  paxos::SnapshotEncoder capture_snapshot() const;
+  Bytes save_snapshot() const { return capture_snapshot()(); }
   // Changes nothing if it fails.
   Result<void> load_snapshot(const Bytes& encoded);
 
@@ -138,6 +142,8 @@ class ReplicatedState {
   ClusterSettings get_settings() const;
   // Returns the default record for an unknown node.
   NodeRecord get_node_record(NodeId id) const;
+  // Returns null for an unknown node.
+  const NodeRecord* find_node_record(NodeId id) const;
 
  private:
   Result<void> apply_change(const StateChange& change);

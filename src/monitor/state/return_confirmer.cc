@@ -40,7 +40,8 @@ std::vector<std::string> ReturnConfirmer::list_warnings() const {
 }
 
 bool ReturnConfirmer::is_confirmed(NodeId id) const {
-  return context_.state.get_node_record(id).unconfirmed_up_epoch <= confirmed_epoch_;
+  const NodeRecord* const record = context_.state.find_node_record(id);
+  return record == nullptr || record->unconfirmed_up_epoch <= confirmed_epoch_;
 }
 
 void ReturnConfirmer::start_confirmation() {

@@ -50,8 +50,8 @@ Result<SlotTableSet> SlotTableSet::decode_tables(EncodedTables encoded_tables,
     }
     set.ordinals_.update_pool(*info);
     std::vector<SlotTable>& tables = set.tables_[pool];
-    for (const std::string_view encoding : encodings) {
-      Result<SlotTable> table = decode_table(encoding, encoded_tables.holders);
+    for (const Bytes& encoding : encodings) {
+      Result<SlotTable> table = decode_table(encoding.view(), encoded_tables.holders);
       RECKON_RETURN_IF_ERROR(table);
       tables.push_back(std::move(*table));
     }
@@ -114,7 +114,7 @@ void SlotTableSet::set_table(PgId pg, SlotTable table) {
   ++change_count_;
 }
 
-std::string SlotTableSet::encode_table(const SlotTable& table) {
+Bytes SlotTableSet::encode_table(const SlotTable& table) {
   PackedTable packed{table.version, table.profile};
   packed.slots.reserve(table.slots.size());
   for (const Slot& slot : table.slots) {
@@ -127,7 +127,7 @@ std::string SlotTableSet::encode_table(const SlotTable& table) {
       packed_slot.holder_indexes.push_back(entry->second);
     }
   }
-  return std::string(encode(packed).view());
+  return encode(packed);
 }
 
 void SlotTableSet::skip_versions(uint64_t count) {

@@ -19,13 +19,13 @@ struct SlotAssignment {
 // The slot table of every pg that has one. Pure and deterministic.
 class SlotTableSet {
  public:
-  // A table names each holder by its index in `holders`. That makes it a quarter of the size, and
-  // shortens the time for which a snapshot holds the event loop (journal/slot-tables.md).
+  // A table names each holder by its index in `holders`. That makes it a quarter of the size
+  // (journal/slot-tables.md).
   struct EncodedTables {
     // Every store that has had a slot.
     std::vector<SlotHolder> holders;
-    // The tables of each coded pool, by ordinal. A pg without a table has an empty string.
-    std::map<PoolId, std::vector<std::string>> pools;
+    // The tables of each coded pool, by ordinal. A pg without a table has no bytes.
+    std::map<PoolId, std::vector<Bytes>> pools;
 
     bool empty() const { return pools.empty(); }
   };
@@ -58,7 +58,7 @@ class SlotTableSet {
   void skip_versions(uint64_t count);
 
  private:
-  std::string encode_table(const SlotTable& table);
+  Bytes encode_table(const SlotTable& table);
 
   PgOrdinals ordinals_;
   // Version 0 means no table.

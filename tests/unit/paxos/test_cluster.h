@@ -34,7 +34,9 @@ class TestMonitor final : public StateMachine {
 
   Bytes apply_command(const Bytes& command) override;
   void skip_identifiers(uint64_t count) override { advance_epoch(count, "skip"); }
-  Bytes save_snapshot() const override { return encode(state_); }
+  SnapshotEncoder capture_snapshot() const override {
+    return [state = state_] { return encode(state); };
+  }
   Result<void> load_snapshot(const Bytes& snapshot) override;
   WitnessSet get_witnesses() const override;
   void start_leading() override;
