@@ -5,7 +5,7 @@
 Erasure coding required a foreground p99 of at most 1.5 times that without encoding or repair, and a rack's repair within twice its least time.
 The read p99 during a conversion was 2.2 times that before it, and no rack had been repaired under load.
 
-All figures here are simulated, by `CodingLoad` and `RackRepairLoad` of `load_test`, on links of 6 or 12 MB/s. One shard of a 1 MiB record takes 21 ms on the slower
+The figures of the next two sections are simulated, by `CodingLoad` and `RackRepairLoad` of `load_test`, on links of 6 or 12 MB/s. One shard of a 1 MiB record takes 21 ms on the slower
 link, so these tests show queues that fast links hide.
 
 ## Encoding
@@ -48,6 +48,21 @@ each lost one, received evenly by the other nodes. The clients take another eigh
 
 **Under load the repair takes 2.5 times its least, and one seed of three misses the p99;** about 400 reads decide each. The write p99 is 1.4 to 1.5 times that before.
 On links with one queue the two aims conflict: the repair averages 41% of each link here, and no variant that was faster kept the p99.
+
+## Real processes, beside Ceph
+
+`python3 -m benchmarks.data_path.erasure_comparison SYSTEM --objects 2000`, one run each, on a machine that was also compiling, with a load of 40 to 70 on 32 cores.
+**Only the space is reliable.** Ceph's counts its data blocks, without its database; Reckon's counts every file.
+
+| 8+3 on 26 nodes, objects of 1 MiB | Ceph 16.2 | Reckon | Reckon 3a5d03f2 |
+|---|---|---|---|
+| Disk bytes per byte | 1.38 | 1.55 | 1.57 |
+| Node CPU for each of 4 concurrent gets from the disk, ms | 8.1 | 4.7 | 4.6 |
+| Their p99, ms | 31 | 21 | 23 |
+| Repair of a rack with 212 MiB, s | 28 | 3.5 | 3.5 |
+| Its least time on the shared disk, s | 0.43 | 0.51 | 0.45 |
+
+A repair this small shows no gain from the changes above. With 64 concurrent gets, the page cache served two thirds of Reckon's bytes despite the eviction, so those runs are omitted.
 
 ## The CPU time of a coded get
 

@@ -3,6 +3,7 @@
 Both have 26 nodes in 13 racks, encryption, and objects of 1 MiB. `*_cpu_us` is per get. The repair
 runs from the command that gives up the rack, without clients. `least_s` is the time in which the
 shared disk reads k shards for each lost one and writes that one, at the rates that fio measures.
+Reckon's page cache is evicted continually but can still serve gets; `disk_read_bytes` shows that.
 """
 
 import argparse
