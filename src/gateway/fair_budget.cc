@@ -22,11 +22,6 @@ Account Account::create(std::string_view user_name, std::string_view client_name
   return account;
 }
 
-uint64_t FairBudget::get_used_amount() const {
-  const std::lock_guard lock(mutex_);
-  return used_amount_;
-}
-
 uint64_t FairBudget::get_charge(size_t id) const {
   const auto entry = charges_.find(id);
   return entry == charges_.end() ? 0 : entry->second;

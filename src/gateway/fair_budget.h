@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -43,7 +44,7 @@ class FairBudget {
   void set_reclaimer(std::function<void(uint64_t increase)> reclaim) {
     reclaim_ = std::move(reclaim);
   }
-  uint64_t get_used_amount() const;
+  uint64_t get_used_amount() const { return used_amount_; }
 
  private:
   friend class Reservation;
@@ -60,7 +61,8 @@ class FairBudget {
   const uint64_t max_uncounted_amount_;
   std::function<void(uint64_t)> reclaim_;
   mutable std::mutex mutex_;
-  uint64_t used_amount_ = 0;
+  // Changes only under `mutex_`.
+  std::atomic<uint64_t> used_amount_ = 0;
   // By Account::user and Account::client. No value is 0.
   absl::flat_hash_map<size_t, uint64_t> charges_;
   // The number of SharedUse objects, by reservation and Account::user.

@@ -122,7 +122,7 @@ Task<Result<void>> ClientSocket::write_coalesced_records(Output& output) {
 
 Task<Result<void>> ClientSocket::write_parts(Output& output) {
   while (!output.data.empty()) {
-    const Progress progress = try_write(output.data);
+    const Progress progress = try_write(output);
     output.data.remove_prefix(progress.size_bytes);
     output.written_size += progress.size_bytes;
     if (progress.size_bytes > 0) continue;
@@ -237,11 +237,13 @@ ClientSocket::Progress ClientSocket::try_read(std::span<char> buffer) {
   return progress;
 }
 
-ClientSocket::Progress ClientSocket::try_write(std::string_view data) {
+ClientSocket::Progress ClientSocket::try_write(const Output& output) {
   // Otherwise the client's answer to this data could seem as old as its previous request.
   if (!empty_segment_count_) detect_empty_input();
+  const std::string_view data = output.data;
+  const int flags = MSG_NOSIGNAL | (output.is_continued ? MSG_MORE : 0);
   return record_progress(tls_ ? SSL_write(tls_.get(), data.data(), data.size())
-                              : ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL),
+                              : ::send(socket_.get(), data.data(), data.size(), flags),
                          EPOLLOUT);
 }
 

@@ -47,6 +47,8 @@ class ClientSocket {
     Duration stall_time{};
     // Holds `data` after its release.
     std::string copy;
+    // More output follows at once, with which `data` may share a packet.
+    bool is_continued = false;
   };
 
   // `tls_context` is null for plain TCP. `poll_clock` makes get_min_arrival_time() precise.
@@ -81,6 +83,8 @@ class ClientSocket {
   // if more input has followed, because the kernel keeps only the latest time.
   std::optional<MonotonicTime> find_delayed_arrival_time() const;
 
+  // Call for each large piece of a body; see SpinPolicy::record_large_frame().
+  void record_large_piece() { loop_.record_large_frame(); }
   void restart_timeout();
   // Returns for how long, in total, calls have waited for the client.
   Duration get_total_wait_time() const { return total_wait_time_; }
@@ -97,7 +101,7 @@ class ClientSocket {
   Task<Result<void>> write_coalesced_records(Output& output);
   Task<Result<void>> wait_for_output(Output& output, uint32_t event);
   Progress try_read(std::span<char> buffer);
-  Progress try_write(std::string_view data);
+  Progress try_write(const Output& output);
   Progress record_progress(ssize_t result, uint32_t event);
   // Also succeeds, without the event, after `max_wait_time`.
   Task<Result<void>> wait_for_event(uint32_t event, Duration max_wait_time = Duration::max());

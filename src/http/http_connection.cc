@@ -114,8 +114,11 @@ struct HttpConnection::Parser {
   std::optional<http::request_parser<InPlaceBody>> request;
 };
 
-HttpConnection::HttpConnection(ClientSocket& socket, uint64_t id)
-    : socket_(socket), id_(id), parser_(std::make_unique_for_overwrite<Parser>()) {}
+HttpConnection::HttpConnection(ClientSocket& socket, uint64_t id, BufferPool* buffer_pool)
+    : socket_(socket),
+      id_(id),
+      buffer_pool_(buffer_pool),
+      parser_(std::make_unique_for_overwrite<Parser>()) {}
 
 HttpConnection::~HttpConnection() = default;
 
@@ -253,7 +256,10 @@ Task<HttpResult<Bytes>> HttpConnection::read_piece() {
 
   const size_t capacity =
       std::min(parser.content_length_remaining().value_or(piece_size_), piece_size_);
-  const auto buffer = std::make_shared_for_overwrite<char[]>(capacity);
+  if (capacity >= kMinBulkSize) socket_.record_large_piece();
+  const std::shared_ptr<char[]> buffer = buffer_pool_ != nullptr && capacity >= kMinBulkSize
+                                             ? buffer_pool_->allocate_buffer(capacity)
+                                             : std::make_shared_for_overwrite<char[]>(capacity);
   auto& free_space = parser.get().body();
   free_space = {buffer.get(), capacity};
   while (!free_space.empty() && !parser.is_done()) {
@@ -325,7 +331,9 @@ Task<HttpResult<void>> HttpConnection::write_response(HttpResponse response) {
     if (response.stream_size <= kMaxCoalescedSize) {
       output += piece->view();
     } else {
-      if (!co_await write_data(std::exchange(output, {}))) co_return {};
+      // A gate may delay the piece.
+      const bool is_continued = !transfer_gate_ && !piece->empty();
+      if (!co_await write_data(std::exchange(output, {}), nullptr, is_continued)) co_return {};
       sent_size = co_await write_piece(std::move(*piece), *response.stream);
       if (!sent_size) co_return {};
     }
@@ -350,8 +358,11 @@ Task<std::optional<size_t>> HttpConnection::write_piece(Bytes piece, ByteSource&
 }
 
 Task<bool> HttpConnection::write_data(std::string_view data,
-                                      const ClientSocket::StallHandler* handler) {
+                                      const ClientSocket::StallHandler* handler,
+                                      bool is_continued) {
+  if (data.size() >= kMinBulkSize) socket_.record_large_piece();
   ClientSocket::Output output = socket_.create_output(handler);
+  output.is_continued = is_continued;
   Result<void> result;
   while (result && !data.empty() && output.handler == handler) {
     output.data = transfer_gate_ ? data.substr(0, kMaxGatedSize) : data;

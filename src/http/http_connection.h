@@ -2,6 +2,7 @@
 
 #include "http/client_socket.h"
 #include "http/http_message.h"
+#include "runtime/buffer_pool.h"
 
 namespace reckon {
 
@@ -9,8 +10,9 @@ namespace reckon {
 // ByteSource it supplies the body of the current request.
 class HttpConnection final : public ByteSource {
  public:
-  // See HttpRequest::connection_id.
-  explicit HttpConnection(ClientSocket& socket, uint64_t id = 0);
+  // See HttpRequest::connection_id. Large pieces of a request's body come from `buffer_pool`, if
+  // that is not null.
+  explicit HttpConnection(ClientSocket& socket, uint64_t id = 0, BufferPool* buffer_pool = nullptr);
   ~HttpConnection() override;
 
   // Returns false if the connection ends, times out or cannot be reused before another request
@@ -57,13 +59,15 @@ class HttpConnection final : public ByteSource {
   void check_request_end();
   Task<void> finish_started_response(const HttpResponse& response);
   // Returns whether the data was sent.
-  Task<bool> write_data(std::string_view data, const ClientSocket::StallHandler* handler = nullptr);
+  Task<bool> write_data(std::string_view data, const ClientSocket::StallHandler* handler = nullptr,
+                        bool is_continued = false);
   // Returns how much of `piece` was sent, or nothing after a failure. `source`
   // has returned it, and gets the remainder back if the client stalls.
   Task<std::optional<size_t>> write_piece(Bytes piece, ByteSource& source);
 
   ClientSocket& socket_;
   const uint64_t id_;
+  BufferPool* const buffer_pool_;
   std::unique_ptr<Parser> parser_;
   uint64_t body_bytes_ = 0;
   uint64_t piece_size_ = 0;
