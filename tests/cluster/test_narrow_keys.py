@@ -1,6 +1,9 @@
 """Keys that are limited to a prefix, or that may not delete, through every interface."""
 
+import itertools
 import os
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
 import pytest
 
@@ -138,6 +141,35 @@ def test_python_with_narrow_keys(cluster, reckon, python_client, content):
                 call()
     assert python_client.stat("default", "own/a").version == version
     assert list(python_client.list("default")) == ["other", "own/a", "own/b"]
+
+
+def test_retries_of_a_key_that_may_not_delete_succeed(start_cluster, reckon):
+    cluster = start_cluster("--racks=4", monitor_count=1, node_count=4)
+    config_path = create_key_config(cluster, "user", *TENANT_RIGHTS, "--no-delete")
+    stop_event = Event()
+
+    def create_objects(client, writer_index, content):
+        for index in itertools.count():
+            key = f"own/{writer_index}/{index}"
+            version = client.put("default", key, content, timeout=60)
+            stored = client.get_object("default", key, timeout=60)
+            assert (stored.stat.version, stored.data) == (version, content)
+            if stop_event.wait(len(content) / (20 << 20)):
+                return
+
+    contents = [b"small"] * 6 + [LARGE_CONTENT] * 2
+    with reckon.Client(config_path) as client, ThreadPoolExecutor(len(contents)) as executor:
+        writers = [executor.submit(create_objects, client, *entry) for entry in enumerate(contents)]
+        try:
+            cluster.run_cli("pool", "set", "default", "--pgs=128")
+            for node in cluster.nodes:
+                cluster.kill_daemons([node])
+                cluster.start_daemons([node])
+                cluster.wait_until_joined([node])
+        finally:
+            stop_event.set()
+        for writer in writers:
+            writer.result()
 
 
 def test_narrow_key_reads_coded_objects(start_cluster, reckon):
