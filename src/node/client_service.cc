@@ -175,7 +175,7 @@ Task<void> ClientService::execute_narrow_request(
   const PoolAccess access = classify_request(request).access;
   Duration peering_delay{};
   const auto execute = [&](Request permitted) {
-    const Future<Result<Body>> result;
+    Future<Result<Body>> result;
     // The map and the keys may have changed since the request arrived.
     const Result<const PoolInfo*> pool = authorize_request(
         permitted.header.map_stamp, permitted.pool, *key, access, scheduler_.get_time());

@@ -185,7 +185,7 @@ Result<std::optional<UploadKeys>> NarrowAccess::find_upload(const Mutation& muta
 Result<void> NarrowAccess::check_object_change(const Mutation& mutation,
                                                const std::string& name) const {
   RECKON_RETURN_IF_ERROR(check_access(PoolAccess::Write, name));
-  const Result<void> deletion = check_access(PoolAccess::Delete, name);
+  Result<void> deletion = check_access(PoolAccess::Delete, name);
   if (deletion) return {};
   if (mutation.lifetime || std::ranges::any_of(list_changes(mutation), sets_time)) {
     return make_error(ErrorCode::AccessDenied, "{}, nor let it expire", deletion.error().message);
