@@ -222,3 +222,10 @@ The collapse needs a client machine that loses over half of its CPU time, and on
   about 150 operations a second failed for 14 s, on all client machines alike, so some pgs were stuck; the nodes' logs were not kept.
 - **Small operations fail in bursts at 800,000.** One `video` run had 11,745 failures within 6 s of the step to that rate, and one of 476eca68 had 2,233. Release 0.4 had none in its three runs.
   Those in the measured window were all on one saturated client machine. The cause is unknown.
+
+## With one rule for slow nodes, and a shorter failover
+
+### Do the zone failure and `video` at 800,000 still fail calls?
+
+Both failed only on setup F: at a third of the size, a zone failure stalled for 2.6 s, and no client machine was saturated. The simulator now reproduces both, but only F can
+show whether those were its causes.
