@@ -8,7 +8,8 @@ namespace reckon {
 namespace {
 
 bool have_same_target_sets(const ClusterMap& left, const ClusterMap& right) {
-  return std::ranges::equal(left.get_pools(), right.get_pools()) &&
+  return (left.get_shared_settings() == right.get_shared_settings() ||
+          std::ranges::equal(left.get_pools(), right.get_pools())) &&
          std::ranges::equal(left.get_nodes(), right.get_nodes()) &&
          std::ranges::all_of(left.get_nodes(), [&](const NodeInfo& node) {
            return left.get_liveness(node.id).is_in == right.get_liveness(node.id).is_in;

@@ -63,7 +63,8 @@ std::vector<PgAssignment> AssignmentTracker::advance_map(const MapPointer& map,
   std::vector<PgAssignment> changes;
   if (map != map_) {
     RECKON_ASSERT(!has_pending_pgs(), "epoch {} has unplaced pgs", map_->get_epoch());
-    drop_deleted_pools(*map, changes);
+    if (map_ && map_->get_shared_settings() != map->get_shared_settings())
+      drop_deleted_pools(*map, changes);
     select_pending_pgs(map);
   }
   for (size_t count = 0; count < max_placement_count && has_pending_pgs(); ++count) {
@@ -87,19 +88,16 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
 
   // An ineligible node only leaves its pgs. The last members are checked when it returns.
   const bool is_eligible = find_eligible_node(*map, node_id_) != nullptr;
-  std::vector<NodeId> failed_members;
-  if (is_eligible) {
-    failed_members = find_failed_members(*map);
-    last_eligible_map_ = map;
-  }
+  const FailedNodes failed_members(is_eligible ? find_failed_members(*map) : std::vector<NodeId>());
+  if (is_eligible) last_eligible_map_ = map;
   is_eligible_ = is_eligible;
 
   for (const PoolInfo& pool : map->get_pools()) {
-    const auto [entry, is_new_pool] = pools_.try_emplace(pool.id, pool);
-    const PoolInfo* const previous_pool = is_new_pool ? nullptr : previous_map->find_pool(pool.id);
-    const bool is_same_pool = previous_pool != nullptr && *previous_pool == pool;
+    const PoolInfo* const previous_pool = previous_map ? previous_map->find_pool(pool.id) : nullptr;
+    const bool is_same_pool =
+        previous_pool == &pool || (previous_pool != nullptr && *previous_pool == pool);
     if (!has_node_changed && is_same_pool) continue;
-    PoolState& state = entry->second;
+    PoolState& state = pools_.try_emplace(pool.id, pool).first->second;
     const bool needs_full_scan = have_zones_changed && pool.uses_zones();
     if (previous_pool != nullptr && previous_pool->pg_count != pool.pg_count) {
       // Each activation then ends, even with the same members.

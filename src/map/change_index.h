@@ -16,10 +16,15 @@ struct ChangeIndex {
     Epoch liveness;
   };
 
+  // Of the last delta that listed every pool, or deleted one.
   Epoch settings_epoch;
   Epoch removal_epoch;
   // Each merged delta scans this, usually with a cold CPU cache.
   absl::btree_map<NodeId, NodeEpochs> nodes;
+  // Feature level 5. Of the last other change to the settings, and of each pool that has changed
+  // since `settings_epoch`.
+  Epoch partial_settings_epoch;
+  absl::btree_map<PoolId, Epoch> pools;
 
   void record_delta(const MapDelta& delta);
 

@@ -13,6 +13,9 @@ Result<void> validate_delta(const MapDelta& delta) {
     return make_error(ErrorCode::InvalidArgument, "the epoch must increase and be at most {}",
                       kMaxEpoch);
   }
+  if (delta.deleted_pool_ids && (!delta.settings || delta.is_full_map())) {
+    return make_error(ErrorCode::InvalidArgument, "pool changes need settings and a base");
+  }
   if (delta.settings) RECKON_RETURN_IF_ERROR(validate_settings(*delta.settings));
   for (const NodeInfo& node : delta.nodes) RECKON_RETURN_IF_ERROR(validate_node(node));
   if (std::ranges::adjacent_find(delta.nodes, std::greater_equal(), &NodeInfo::id) !=
@@ -80,6 +83,20 @@ LivenessTable build_liveness(const ClusterMap& base, const MapDelta& delta) {
   return base.get_liveness_table().copy_with_changes(changes);
 }
 
+Result<std::shared_ptr<const MapSettings>> build_settings(const ClusterMap& base,
+                                                          const MapDelta& delta) {
+  if (!delta.settings) return base.get_shared_settings();
+  auto settings = std::make_shared<MapSettings>(*delta.settings);
+  if (!delta.deleted_pool_ids) return settings;
+  settings->pools.reserve(base.get_pools().size() + delta.settings->pools.size());
+  settings->pools = base.get_settings().pools;
+  apply_pool_changes(settings->pools, delta.settings->pools, *delta.deleted_pool_ids);
+  if (const Result<void> valid = validate_settings(*settings); !valid) {
+    return make_malformed_error(delta, valid.error().message);
+  }
+  return settings;
+}
+
 Result<MapPointer> build_map(const ClusterMap& base, const MapDelta& delta) {
   auto topology = build_topology(base, delta);
   for (const NodeId id : std::views::keys(delta.liveness)) {
@@ -87,9 +104,9 @@ Result<MapPointer> build_map(const ClusterMap& base, const MapDelta& delta) {
       return make_malformed_error(delta, fmt::format("node {} is not in the map", id));
     }
   }
-  auto settings = delta.settings ? std::make_shared<const MapSettings>(*delta.settings)
-                                 : base.get_shared_settings();
-  return std::make_shared<const ClusterMap>(delta.cluster_id, delta.stamp, std::move(settings),
+  auto settings = build_settings(base, delta);
+  RECKON_RETURN_IF_ERROR(settings);
+  return std::make_shared<const ClusterMap>(delta.cluster_id, delta.stamp, std::move(*settings),
                                             std::move(topology), build_liveness(base, delta));
 }
 
@@ -111,6 +128,35 @@ Result<MapPointer> apply_delta(const MapPointer& base, const MapDelta& delta) {
                       delta.base.epoch, epoch);
   }
   return build_map(delta.is_full_map() ? *make_empty_map(delta.cluster_id) : *base, delta);
+}
+
+void omit_unchanged_pools(MapDelta& delta, std::span<const PoolInfo> previous_pools) {
+  std::vector<PoolInfo>& pools = delta.settings->pools;
+  std::set<PoolId>& deleted_ids = delta.deleted_pool_ids.emplace();
+  for (const PoolInfo& pool : previous_pools) {
+    if (find_by_id(std::span<const PoolInfo>(pools), pool.id) == nullptr)
+      deleted_ids.insert(pool.id);
+  }
+  std::erase_if(pools, [&](const PoolInfo& pool) {
+    const PoolInfo* const previous_pool = find_by_id(previous_pools, pool.id);
+    return previous_pool != nullptr && *previous_pool == pool;
+  });
+  pools.shrink_to_fit();
+}
+
+void apply_pool_changes(std::vector<PoolInfo>& pools, std::span<const PoolInfo> changed_pools,
+                        const std::set<PoolId>& deleted_ids) {
+  if (!deleted_ids.empty()) {
+    std::erase_if(pools, [&](const PoolInfo& pool) { return deleted_ids.contains(pool.id); });
+  }
+  for (const PoolInfo& pool : changed_pools) {
+    const auto position = std::ranges::lower_bound(pools, pool.id, {}, &PoolInfo::id);
+    if (position != pools.end() && position->id == pool.id) {
+      *position = pool;
+    } else {
+      pools.insert(position, pool);
+    }
+  }
 }
 
 MapDelta make_full_delta(const ClusterMap& map) {

@@ -24,6 +24,9 @@ struct MapDelta {
   // Added or changed, sorted by id.
   std::vector<NodeInfo> nodes;
   std::map<NodeId, NodeLiveness> liveness;
+  // Feature level 5, and client level 5. If set, `settings` lists only the pools that were added or
+  // changed.
+  std::optional<std::set<PoolId>> deleted_pool_ids;
 
   bool is_full_map() const { return base.epoch == Epoch{}; }
   bool spans_one_epoch() const { return stamp.epoch.value == base.epoch.value + 1; }
@@ -35,6 +38,14 @@ struct MapDelta {
 //   MapConflict    another cluster id, or another hash of an epoch; fatal
 //   ProtocolError  `delta` is malformed
 Result<MapPointer> apply_delta(const MapPointer& base, const MapDelta& delta);
+
+// Sets `delta.deleted_pool_ids`, and removes the pools that equal those of `previous_pools`.
+// Requires that `delta.settings` lists every pool.
+void omit_unchanged_pools(MapDelta& delta, std::span<const PoolInfo> previous_pools);
+
+// Removes `deleted_ids` from `pools`, and adds or replaces `changed_pools`.
+void apply_pool_changes(std::vector<PoolInfo>& pools, std::span<const PoolInfo> changed_pools,
+                        const std::set<PoolId>& deleted_ids);
 
 // Returns the delta from epoch 0 to `map`.
 MapDelta make_full_delta(const ClusterMap& map);

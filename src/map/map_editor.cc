@@ -203,7 +203,12 @@ MapDelta MapEditor::build_delta() const {
                  .base = base_->get_stamp(),
                  .stamp = {.epoch = {base_->get_epoch().value + 1}},
                  .liveness = liveness_};
-  if (has_new_settings()) delta.settings = settings_;
+  if (has_new_settings()) {
+    delta.settings = settings_;
+    if (base_->get_feature_level() >= kRelease05FeatureLevel) {
+      omit_unchanged_pools(delta, base_->get_pools());
+    }
+  }
   for (const auto& [id, node] : nodes_) {
     if (node) {
       delta.nodes.push_back(*node);

@@ -1,5 +1,7 @@
 #include "map/map_types.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <bit>
 #include <set>
 
@@ -54,7 +56,7 @@ Result<void> validate_pool(const PoolInfo& pool) {
 Result<void> validate_pools(const std::vector<PoolInfo>& pools, PoolId next_pool_id) {
   RECKON_RETURN_IF_ERROR(check_range("pool count", pools.size(), 0, kMaxPoolCount));
   RECKON_RETURN_IF_ERROR(check_range("next pool id", next_pool_id.value, 1, UINT32_MAX));
-  std::set<std::string_view> names;
+  absl::flat_hash_set<std::string_view> names(pools.size());
   uint64_t total_pg_count = 0;
   uint64_t previous_id = 0;
   for (const PoolInfo& pool : pools) {

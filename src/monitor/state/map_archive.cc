@@ -7,42 +7,21 @@ namespace {
 
 constexpr size_t kMaxDeltaCount = 1000;
 
-ArchivedDelta omit_unchanged_pools(MapDelta delta, std::span<const PoolInfo> previous_pools) {
-  ArchivedDelta archived{std::move(delta)};
-  if (!archived.delta.settings) return archived;
-  std::vector<PoolInfo>& changed_pools = archived.delta.settings->pools;
-  const std::vector<PoolInfo> pools = std::exchange(changed_pools, {});
-  for (const PoolInfo& pool : pools) {
-    const auto previous = std::ranges::lower_bound(previous_pools, pool.id, {}, &PoolInfo::id);
-    if (previous == previous_pools.end() || *previous != pool) changed_pools.push_back(pool);
-  }
-  for (const PoolInfo& pool : previous_pools) {
-    if (!std::ranges::binary_search(pools, pool.id, {}, &PoolInfo::id)) {
-      archived.deleted_pool_ids.insert(pool.id);
-    }
-  }
-  return archived;
+ArchivedDelta archive_delta(MapDelta delta, std::span<const PoolInfo> previous_pools) {
+  if (delta.settings && !delta.deleted_pool_ids) omit_unchanged_pools(delta, previous_pools);
+  std::set<PoolId> deleted_ids =
+      std::exchange(delta.deleted_pool_ids, {}).value_or(std::set<PoolId>());
+  return {std::move(delta), std::move(deleted_ids)};
 }
 
-void apply_pool_changes(const ArchivedDelta& archived, std::vector<PoolInfo>& pools) {
+void advance_pools(const ArchivedDelta& archived, std::vector<PoolInfo>& pools) {
   if (!archived.delta.settings) return;
-  for (const PoolId id : archived.deleted_pool_ids) {
-    const auto deleted = std::ranges::equal_range(pools, id, {}, &PoolInfo::id);
-    pools.erase(deleted.begin(), deleted.end());
-  }
-  for (const PoolInfo& pool : archived.delta.settings->pools) {
-    const auto position = std::ranges::lower_bound(pools, pool.id, {}, &PoolInfo::id);
-    if (position != pools.end() && position->id == pool.id) {
-      *position = pool;
-    } else {
-      pools.insert(position, pool);
-    }
-  }
+  apply_pool_changes(pools, archived.delta.settings->pools, archived.deleted_pool_ids);
 }
 
-// Returns the original delta, and advances `pools` from the previous epoch to its own.
+// Returns the delta with every pool, and advances `pools` from the previous epoch to its own.
 MapDelta restore_delta(const ArchivedDelta& archived, std::vector<PoolInfo>& pools) {
-  apply_pool_changes(archived, pools);
+  advance_pools(archived, pools);
   MapDelta delta = archived.delta;
   if (delta.settings) delta.settings->pools = pools;
   return delta;
@@ -53,13 +32,13 @@ MapDelta restore_delta(const ArchivedDelta& archived, std::vector<PoolInfo>& poo
 MapArchive::MapArchive(MapArchiveSnapshot snapshot) {
   for (MapDelta& delta : snapshot.deltas) append_delta(std::move(delta));
   for (ArchivedDelta& archived : snapshot.archived_deltas) {
-    apply_pool_changes(deltas_.emplace_back(std::move(archived)), newest_pools_);
+    advance_pools(deltas_.emplace_back(std::move(archived)), newest_pools_);
   }
 }
 
 void MapArchive::append_delta(MapDelta delta) {
-  deltas_.push_back(omit_unchanged_pools(std::move(delta), newest_pools_));
-  apply_pool_changes(deltas_.back(), newest_pools_);
+  deltas_.push_back(archive_delta(std::move(delta), newest_pools_));
+  advance_pools(deltas_.back(), newest_pools_);
   if (oldest_map_ && deltas_.size() <= kMaxDeltaCount) return;
   std::vector<PoolInfo> pools;
   if (oldest_map_ && deltas_.front().delta.settings) pools = oldest_map_->get_settings().pools;
@@ -94,7 +73,7 @@ Result<MapPointer> MapArchive::build_map(Epoch epoch) const {
     if (delta.stamp.epoch == settings_epoch || delta.is_full_map()) {
       delta = restore_delta(archived, pools);
     } else {
-      apply_pool_changes(archived, pools);
+      advance_pools(archived, pools);
       delta.settings.reset();
     }
     map = apply_delta(map, delta).value();

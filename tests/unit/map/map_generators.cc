@@ -81,6 +81,12 @@ void change_settings(MapEditor& editor) {
   const std::vector<PoolInfo>& pools = editor.get_settings().pools;
   if (generate_index(3) == 0) {
     editor.set_maintenance(generate_index(2) == 0);
+  } else if (!pools.empty() && generate_index(2) == 0) {
+    PoolInfo pool = pools[generate_index(pools.size())];
+    ++pool.quota_bytes;
+    RC_ASSERT(editor.update_pool(pool).has_value());
+    // From that level on, a merged delta omits the other pools.
+    if (generate_index(2) == 0) std::ignore = editor.raise_min_client_level(kRelease05FeatureLevel);
   } else if (pools.size() > generate_index(4)) {
     RC_ASSERT(editor.delete_pool(pools[generate_index(pools.size())].id).has_value());
   } else {

@@ -110,6 +110,32 @@ TEST(MapHistory, UpdatesOf600NodesMeetTheSizeTargets) {
   EXPECT_LE(history.make_node_update({1001}).encoded.size(), 64U);
 }
 
+TEST(MapHistory, ChangeOfOnePoolOmitsTheOthersUnlessAClientMayNeedThem) {
+  MapEditor creation(ClusterId{1});
+  ASSERT_TRUE(creation.set_initial_feature_level(kRelease05FeatureLevel));
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(creation.create_pool({.name = fmt::format("pool{}", index), .pg_count = 4}));
+  }
+  MapHistory history;
+  ASSERT_TRUE(history.append_delta(creation.build_delta()));
+  const auto count_pools = [](const MapUpdate& update) {
+    return decode_map_update(update).value().deltas.at(0).settings.value().pools.size();
+  };
+  for (const bool excludes_release04 : {false, true}) {
+    const MapPointer base = history.get_map();
+    MapEditor editor(base);
+    PoolInfo pool = base->get_pools()[50];
+    ++pool.quota_bytes;
+    ASSERT_TRUE(editor.update_pool(pool));
+    ASSERT_TRUE(editor.raise_min_client_level(excludes_release04 ? kRelease05FeatureLevel : 0));
+    ASSERT_TRUE(history.append_delta(editor.build_delta()));
+    const MapUpdate client_update = history.make_client_update(base->get_epoch());
+    EXPECT_EQ(count_pools(history.make_node_update(base->get_epoch())), 1);
+    EXPECT_EQ(count_pools(client_update), excludes_release04 ? 1 : 100);
+    EXPECT_EQ(apply_map_update(base, client_update).value()->get_settings(), editor.get_settings());
+  }
+}
+
 TEST(MapHistory, RestartedNodeServesDeltasToIdleClientsAndRecentPeers) {
   const MapPointer client_map = make_synthetic_map({}).value();
   MapHistory monitor = start_history(client_map);
