@@ -268,10 +268,17 @@ class SlowMigration : public Split {
 
   static std::string get_key(int number) { return fmt::format("key{}", number); }
 
-  void expect_all_values() {
-    for (int number = 0; number < kKeyCount; ++number) {
-      EXPECT_EQ(read_value(get_primary(get_key(number)), get_key(number)), "1") << number;
-    }
+  void expect_no_difference_while_migrating(SimulatedNode& node) {
+    node.get_store_options().min_migration_pause = 4s;
+    node.crash();
+    node.start();
+    wait_for_activation({a, b, c});
+    split_pool();
+    wait_until([&] { return !b.get_store()->is_migrating(lower); });
+    put_value(a, find_key(lower, kKeyCount), "1");
+    cluster.run_for(2s);
+    ASSERT_TRUE(node.get_store()->is_migrating(lower));
+    EXPECT_EQ(count_events("pg_replicas_differed"), 0);
   }
 };
 
@@ -283,18 +290,24 @@ TEST_F(SlowMigration, RowThatHasNotMovedIsNotAbsent) {
   EXPECT_EQ(read_value(b, lower_key), "1");
 }
 
-TEST_F(SlowMigration, MembersAreNotComparedUntilTheirRowsHaveMoved) {
-  split_pool();
-  put_value(a, find_key(lower, kKeyCount), "1");
-  // The migration of `c` starts again, so it ends last, and then that of `a` does.
-  for (SimulatedNode* const node : {&c, &a}) {
-    cluster.run_for(3s);
-    node->crash();
-    node->start();
+TEST_F(SlowMigration, PrimaryIsNotComparedUntilItsRowsHaveMoved) {
+  expect_no_difference_while_migrating(a);
+}
+
+TEST_F(SlowMigration, MemberIsNotComparedUntilItsRowsHaveMoved) {
+  expect_no_difference_while_migrating(c);
+}
+
+TEST_F(SlowMigration, SecondSplitBeginsBeforeTheRowsOfTheFirstHaveMoved) {
+  a.get_store_options().min_migration_pause = 4s;
+  a.crash();
+  a.start();
+  wait_for_activation({a, b, c});
+  split_pool(4);
+  ASSERT_TRUE(a.get_store()->is_migrating(lower.get_lower_child()));
+  for (int number = 0; number < kKeyCount; ++number) {
+    EXPECT_EQ(read_value(get_primary(get_key(number)), get_key(number)), "1") << number;
   }
-  wait_for_convergence();
-  wait_for_comparison_report();
-  EXPECT_EQ(count_events("pg_replicas_differed"), 0);
 }
 
 // Only the stores keep the split: the commit of its cursor is lost in a cold start.
