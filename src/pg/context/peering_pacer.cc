@@ -39,6 +39,7 @@ double estimate_moved_replica_count(const ClusterMap& previous_map, const Cluste
 
 // Each split adds one pg, and two pgs peer.
 double count_new_children(const ClusterMap& previous_map, const ClusterMap& map) {
+  if (map.get_shared_settings() == previous_map.get_shared_settings()) return 0;
   double count = 0;
   for (const PoolInfo& pool : map.get_pools()) {
     const PoolInfo* const previous_pool = previous_map.find_pool(pool.id);

@@ -23,11 +23,12 @@ bool has_log_entries(const ReplicaState& state) {
          });
 }
 
-// Returns whether a pool of `map` is new, or has other pgs than in `previous_map`.
+// Returns whether a pool of `map` has other pgs than in `previous_map`.
 bool has_new_layout(const ClusterMap& previous_map, const ClusterMap& map) {
+  if (map.get_shared_settings() == previous_map.get_shared_settings()) return false;
   return std::ranges::any_of(map.get_pools(), [&](const PoolInfo& pool) {
     const PoolInfo* const previous_pool = previous_map.find_pool(pool.id);
-    return previous_pool == nullptr || !have_same_pgs(*previous_pool, pool);
+    return previous_pool != nullptr && !have_same_pgs(*previous_pool, pool);
   });
 }
 

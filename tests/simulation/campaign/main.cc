@@ -22,7 +22,8 @@ int main(int argc, char** argv) {
       "Add wrong monitor directories, replaced processes, mixed replica counts and long outages");
   app.add_flag("--coded", options.seed_options.is_coded,
                "Use erasure-coded pools in every seed, instead of every fifth");
-  app.add_flag("--splits", options.seed_options.has_splits, "Split the pgs in every seed");
+  app.add_flag("--splits", options.seed_options.has_splits,
+               "Split the pgs in every seed, instead of every third");
   app.add_flag("--coverage", options.should_print_coverage, "Print how often each rare path ran");
   app.add_option_function<std::string>(
          "--log", [](const std::string& level) { setenv("SPDLOG_LEVEL", level.c_str(), 1); },

@@ -13,6 +13,7 @@ namespace reckon::simulation {
 namespace {
 
 constexpr uint64_t kCodedSeedInterval = 5;
+constexpr uint64_t kSplitSeedInterval = 3;
 
 // A run with few kinds of fault repeats each often enough to reach deep states, which a run with
 // all kinds rarely does. Each fault appears in proportion to its probability.
@@ -91,7 +92,7 @@ uint64_t run_seed(uint64_t seed, const SeedOptions& seed_options) {
       draw_cluster_options(random, seed_options.is_coded || seed % kCodedSeedInterval == 0);
   // Without an id, a node keeps no file of commit times.
   if (seed % 2 == 1) options.node.monotonic_clock_id = "simulated";
-  const bool has_splits = seed_options.has_splits;
+  const bool has_splits = seed_options.has_splits || seed % kSplitSeedInterval == 0;
   if (has_splits) draw_split_options(random, options);
   CheckedCluster cluster(random.draw_bits(), options, durability_check_fraction);
   spdlog::info("monitors={} nodes={} zones={} racks={} replicas={} pgs={} code={}",
