@@ -8,6 +8,7 @@
 #include "protocol/access_messages.h"
 #include "protocol/membership_messages.h"
 #include "simulation/campaign/fault_context.h"
+#include "simulation/checks/state_dump.h"
 #include "simulation/cluster/simulated_rebuild.h"
 
 namespace reckon::simulation {
@@ -108,6 +109,7 @@ Task<void> run_rebuild(FaultContext& context, SimulatedMonitor& survivor) {
       return summary.error().message.starts_with(
           fmt::format("node {} runs on a new directory", node.get_id()));
     });
+    if (emptied == nodes.end()) log_cluster_state(context.cluster);
     RECKON_ASSERT(emptied != nodes.end(), "P1: the rebuild failed: {}", summary.error().message);
     options.lost_node_ids.insert(emptied->get_id());
     // The node was rolled back to a former store, which can take no part.

@@ -25,7 +25,7 @@ Duration ServiceChecker::check_service(Duration duration) {
   for (const ObjectName& name : cluster_.get_history().list_names()) {
     if (name.pool == pool.name) names_by_pg[cluster_.locate_key(name.key)].push_back(name);
   }
-  const size_t pgs_per_client = std::max(pool.pg_count, 8U);
+  const size_t pgs_per_client = std::max(pool.pg_count, pool.coding ? 4U : 8U);
   SimulatedClient* client = &client_;
   for (size_t index = 0; auto& [pg, names] : names_by_pg) {
     if (index > 0 && index % pgs_per_client == 0) client = &cluster_.add_client();

@@ -12,8 +12,8 @@ namespace reckon::simulation {
 // evaluated here, from the committed pg record and the simulated processes, with no function of the
 // product.
 //
-// `client` checks 8 pgs, or as many as the pool was created with. Those that splits add beyond that
-// get further clients; see journal/bugs/CLIENT-50.md.
+// `client` checks 8 replicated or 4 coded pgs, or as many as the pool was created with. Those that
+// splits add beyond that get further clients; see journal/bugs/CLIENT-50.md.
 class ServiceChecker {
  public:
   static constexpr Duration kPromisedMaxStall = 5s;

@@ -41,6 +41,11 @@ void log_replicas(const SimulatedNode& node) {
         pg, node.get_name(), replica.activation, replica.committed, replica.get_end(),
         replica.stages.size(), format_ranges(replica.claims), replica.purge_floor);
   }
+  for (const auto& [set, contents] : node.get_store()->get_shards().list_contents()) {
+    spdlog::info("pg {}: slot {} on {} shard_count={} corrupt_count={}", set.get_replica_pg(),
+                 set.get_shard_slot(), node.get_name(), contents.digest.version_count,
+                 contents.corrupt_count);
+  }
 }
 
 }  // namespace
@@ -52,7 +57,12 @@ void log_cluster_state(SimulatedCluster& cluster) {
                  monitor.is_running() ? monitor.get_monitor()->get_paxos_status().waiting_for : "");
   }
   const MapPointer map = cluster.get_latest_map();
-  if (!map) return;
+  if (!map) {
+    for (const SimulatedNode& node : cluster.get_nodes()) {
+      if (node.is_running()) log_replicas(node);
+    }
+    return;
+  }
   for (const PgId pg : list_all_pgs(*map)) log_record(pg, *cluster.find_pg_record(pg));
   for (const SimulatedNode& node : cluster.get_nodes()) {
     const NodeLiveness liveness = map->get_liveness(node.get_id());
