@@ -15,7 +15,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [zones](zones.md) | One selector for replicas and shard slots, across zones | Rack placement is unchanged; the loss of a zone stalled 240 nodes for 2.5 s |
 | [domain-conversion](domain-conversion.md) | A pool changes its failure domain in 16 steps | Replicated pools convert online |
 | [replica-count](replica-count.md) | A pool changes its replica count by one, in 16 steps, and the swap names the count | Model-checked; the count is reported once every pg has its copies |
-| [pg-split](pg-split.md) | A store refuses a pg whose parent or child it has | Model-checked, not built; freezing the parents was neither sufficient nor necessary |
+| [pg-split](pg-split.md) | A store refuses a pg whose parent or child it has | Freezing the parents was neither sufficient nor necessary; a split parent looks empty, so votes and shard holders refuse it too |
 
 ## Replication, peering and recovery
 

@@ -1,17 +1,16 @@
-# Splitting pgs: the protocol, checked before it is built
+# Splitting pgs: the protocol, and what building it showed
 
 ## Problem
 
 A pool's pg count is fixed. One created on six nodes puts 4.7 times the mean on the fullest of 600. A store cannot
 undo a split, while a monitor cold start can undo the commit that ordered it, so the protocol was modelled first
-(`specs/split.pml`). Only the pg ids exist in the product so far.
+(`specs/split.pml`).
 
 ## Ids
 
 `PgId::index` has a 20-bit hash prefix, a 5-bit split depth and a 5-bit shard slot. The children of prefix p are 2p and
 2p + 1 at the next depth, so no id changes its meaning. `PoolInfo::pg_count` stays the count at creation.
-`map/pg_layout.h` is the only code that relates ids to hashes, and `AssignmentTracker` starts over when
-`have_same_placement()` is false. `PgRecordTable` still stores records by `index`, and must use `find_pg_ordinal()`.
+`map/pg_layout.h` is the only code that relates ids to hashes.
 
 ## Protocol
 
@@ -38,6 +37,14 @@ The pool has a `split_limit` and a `split_cursor`. The lower child keeps the par
 8. Keep children that the map lacks. After a cold start the map may show the parent again.
 9. An entry for the sibling's key takes its sequence number and changes no row.
 10. A vote that a key is absent or replaced refuses a key outside the pg's hash range.
+11. The test of rule 7, `check_layout()`, also guards every vote and every request to a shard holder, before the work and after it. A
+    split parent looks like an empty pg, and would confirm any absence. Only a read of a shard passes, from whichever set has it.
+12. Nobody compares or verifies a digest while its rows migrate. Lookups and scans are exact throughout, so other votes go on.
+
+**Client**
+
+13. An operation has a key hash, and no pg. A listing replaces each pg that its map lacks by those that overlap it, at the same key.
+    Continuation tokens are keys, so they need nothing.
 
 ## What the model changed
 
@@ -54,7 +61,35 @@ A wrong guess: the limit was expected to protect data. With rule 7, Spin finds n
 It provides progress: once any store has split, the monitors are bound to finish. Children with empty records lose
 nothing either, because the existing stage check refuses them; they just never start.
 
-## Not covered
+## What building it showed
 
-The simulation must cover row migration and its digests, a second split during a migration, claims and purge floors,
-request rows, shard sets, listings across a split and `monitor recover`. The model has R = 2 and at most one old disk.
+The model has R = 2 and at most one old disk. It has no migration, claims, purge floors, request rows, shards, listings or `monitor recover`.
+
+| Subject | Finding |
+|---|---|
+| A parent as a dropped pg | Reads through holders, copies and listings already distrust a store that claims nothing, so they needed no new rule. Votes did: for a parent that had no write yet, no claim is missing. |
+| A second split during a migration | The design had it wait. A node that returns after three doublings is a member at once, and would have blocked its pgs for two whole migrations. The store now splits at any time. |
+| State by pg id | The children inherit the record, commit times, slot table and drop fences. Reader leases and the upload directory are now kept by pool and key hash instead. |
+| Inheriting twice | Wrong guess: that a parent's entry is always the later one. A late reply added the parent's slot table again, and the next split put it over a child's. 2 of 700 coded seeds found it. |
+| Listing through holders | It found a key's pg in the current map. Had the pg split since the read barrier, the reply would have covered the parent and omitted all its keys. It now uses the hash ranges of the listed pgs. |
+| Waiting requests | A request that waits for the parent fails with the new map, and the client sends it again. Passing it to the child on the node would have let a background vote of the parent continue there, because both have the same activation id until the child has peered. |
+| Order of ids | During a doubling, ids do not sort as their hashes do. Lists that must be ascending are sorted explicitly. |
+
+## Handover
+
+Both children peer as after a [planned change](handover.md). The lower one keeps its members, which serve reads meanwhile. The upper one usually has none
+of them, so its reads wait too. `SplitLoad` in `load_test` runs 2,000 operations a second, half of them writes, on 30 nodes with 256 pgs and syncs of up to 7 ms.
+The times are simulated, from one seed, for the worst second.
+
+| Change | Pgs that peer | Read p99, ms | Write p99, ms | p99.9, ms |
+|---|---|---|---|---|
+| None | | 8 | 15 | 16 |
+| Drain of a rack | About 30% | 8 | 20 | 38 |
+| Doubling, within one second | All | 22 | 35 | 47 |
+
+## Evidence
+
+Every third seed of the random simulation splits its pools, up to four times, among all other faults. `LogChecker` forks a parent's log, and still applies the
+parent's later commits to its descendants, so a parent that outlives its split conflicts with them. `ShardChecker` identifies a shard by its key hash.
+The scenarios `Split`, `SplitWithPurges`, `SlowMigration`, `LostSplit`, `CodedSplit` and `SplitObjectsTest` script the interleavings, and detect 18 mutations of rules 5 to 13.
+More pgs for one client also exposed [CLIENT-50](bugs/CLIENT-50.md).

@@ -102,7 +102,7 @@ The model has none of these.
 | Subject | Rule |
 |---|---|
 | `monitor recover` | Reported sets become holders of incomplete slots. A store that missed the rebuild cannot join. A pg with reported shards never starts empty, and none of them is collected. |
-| Split | A vote refuses a key outside the pg's hash range. |
+| Split | A vote refuses a key outside the pg's hash range, and a holder a set at the other side of a [split](pg-split.md). |
 | Relabelled hosts and racks | They can break the limits of an existing table. Status must say so until the slots have moved. |
 | Disputes | `restore_key` needs k shards. |
 | `node extract` | It decodes from shards, or fails. |
@@ -143,4 +143,3 @@ The second variant was discarded, since the third does the same for all backgrou
 | A primary without the history, as on a full disk | It repairs and verifies no slot, although another member could repair. |
 | A locator that is corrupt on all members | Its pg's slots are not verified after a move until the object is deleted. The shards' headers could restore it. |
 | Other content under the version of a current record, after a rebuild that lost data | That record stays replicated. |
-| Split | No vote tests the pg's hash range yet. |

@@ -2,7 +2,6 @@
 
 #include "map/pg_layout.h"
 #include "simulation/campaign/fault_context.h"
-#include "simulation/campaign/workload.h"
 
 namespace reckon::simulation {
 namespace {
@@ -14,8 +13,16 @@ Task<void> split_first_pool(FaultContext& context) {
   co_await request_split(context.cluster, context.cluster.get_options().pool.name);
 }
 
-Task<void> split_temporary_pool(FaultContext& context) {
-  co_await request_split(context.cluster, Workload::kTemporaryPoolName);
+// The temporary pool and the buckets are short-lived, so this keeps trying.
+Task<void> split_other_pools(FaultContext& context) {
+  for (int count = 0; count < 8 && context.cluster.get_time() < context.end_time; ++count) {
+    if (const MapPointer map = context.cluster.get_latest_map()) {
+      for (const PoolInfo& pool : map->get_pools()) {
+        if (pool.id != PoolId{1}) co_await request_split(context.cluster, pool.name);
+      }
+    }
+    co_await context.sleep_for(context.random.draw_log_uniform_duration(50ms, 1s));
+  }
 }
 
 // Asks for a split, and returns whether the monitors commit the limit of a batch soon.
@@ -124,7 +131,7 @@ void add_split_faults(FaultContext& context, std::vector<Fault>& faults) {
   context.tasks.spawn(start_first_split(context));
   const size_t weight = faults.size() / 10 + 1;
   for (const Fault& fault :
-       {Fault{"split", split_first_pool}, Fault{"temporary_pool_split", split_temporary_pool},
+       {Fault{"split", split_first_pool}, Fault{"other_pool_split", split_other_pools},
         Fault{"crash_during_split", crash_during_split},
         Fault{"isolation_during_split", isolate_during_split},
         Fault{"rollback_across_split", roll_back_across_split},
