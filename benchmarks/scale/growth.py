@@ -14,7 +14,7 @@ from .flap import set_fault
 from .large_cluster import LargeCluster, start_cluster
 from .options import Options, Report
 
-MAX_PHASE_S = 600
+MAX_PHASE_S = 400
 MAX_POOL_COUNT = 4096
 FLAP_PERIOD_S = 10
 
@@ -70,31 +70,35 @@ def flap_rack(cluster: LargeCluster, stop_event: threading.Event) -> None:
         set_fault(cluster, "kill", rack, False)
 
 
+def grow_cluster(cluster: LargeCluster, options: Options, is_autoscaled: bool) -> Report:
+    start_time = time.monotonic()
+    if is_autoscaled:
+        cluster.run_cli("pool", "set", "default", "--autoscale=on")
+    while len(cluster.nodes) < options.node_count:
+        cluster.add_nodes(options.node_count // 30)
+    join_s = round(time.monotonic() - start_time)
+    if not is_autoscaled:
+        cluster.run_cli("pool", "set", "default", "--pgs", options.pg_count)
+    split_s = measure_wait(lambda: get_pool(cluster, "default")["pg_count"] == options.pg_count,
+                           "the splits")
+    return {"join_s": join_s, "split_s": split_s}
+
+
 def measure_growth(options: Options, is_autoscaled: bool, small_object_count: int) -> Report:
     """Grows a tenth of the nodes to all, and 1/32 of the pgs to all, while a rack flaps."""
-    with start_cluster(replace(options, pg_count=options.pg_count // 32),
-                       started_node_count=options.node_count // 10) as cluster:
+    # A process is killed when the thread that started it ends, so the executor ends last.
+    with (ThreadPoolExecutor() as executor,
+          start_cluster(replace(options, pg_count=options.pg_count // 32),
+                        started_node_count=options.node_count // 10) as cluster):
         preload_objects(cluster, small_object_count, "256B")
         load = CheckedLoad(cluster, replace(options, duration_s=3 * MAX_PHASE_S))
         load.wait_for_offset(0)
-        report: Report = {}
         stop_event = threading.Event()
-        with ThreadPoolExecutor() as executor:
-            flapping = executor.submit(flap_rack, cluster, stop_event)
-            try:
-                start_time = time.monotonic()
-                if is_autoscaled:
-                    cluster.run_cli("pool", "set", "default", "--autoscale=on")
-                while len(cluster.nodes) < options.node_count:
-                    cluster.add_nodes(options.node_count // 30)
-                report["join_s"] = round(time.monotonic() - start_time)
-                if not is_autoscaled:
-                    cluster.run_cli("pool", "set", "default", "--pgs", options.pg_count)
-                report["split_s"] = measure_wait(
-                    lambda: get_pool(cluster, "default")["pg_count"] == options.pg_count,
-                    "the splits")
-            finally:
-                stop_event.set()
+        flapping = executor.submit(flap_rack, cluster, stop_event)
+        try:
+            report = grow_cluster(cluster, options, is_autoscaled)
+        finally:
+            stop_event.set()
         flapping.result()
         report["settle_s"] = wait_until_moved(cluster)
         report["fullest_node_before_balance"] = measure_imbalance(cluster)
