@@ -6,6 +6,7 @@
 #include "common/assertion.h"
 #include "map/map_editor.h"
 #include "map/placement.h"
+#include "map/split_rules.h"
 
 namespace reckon {
 namespace {
@@ -22,12 +23,22 @@ constexpr double kStepExponent = 0.4;
 // By zone name.
 using ZoneValues = std::map<std::string_view, double>;
 
+// Omits the pools that autoscaling has left small, unless there is no other. Their pgs are nearly
+// empty, so a node that has many of them would get too little data.
+std::vector<PoolInfo> list_balanced_pools(const ClusterMap& map) {
+  std::vector<PoolInfo> pools;
+  std::ranges::copy_if(map.get_pools(), std::back_inserter(pools), [](const PoolInfo& pool) {
+    return !pool.is_autoscaled || get_pg_count(pool) > kMaxInitialPgCount;
+  });
+  return pools.empty() ? map.get_settings().pools : pools;
+}
+
 // Returns the load of each node that is in and has a positive weight; empty without pgs.
 std::map<NodeId, double> compute_loads(const ClusterMap& map) {
   if (map.get_nodes().empty()) return {};
   std::vector<uint32_t> replica_counts(map.get_nodes().back().id.value + 1);
   double total_replica_count = 0;
-  for (const PoolInfo& pool : map.get_pools()) {
+  for (const PoolInfo& pool : list_balanced_pools(map)) {
     for (const PgId pg : list_pg_ids(pool)) {
       for (const NodeId id : compute_target_set(map, pg)) {
         ++replica_counts[id.value];
@@ -87,7 +98,7 @@ ZoneValues compute_zone_loads(const ClusterMap& map) {
   }
   ZoneValues loads;
   double total_replica_count = 0;
-  for (const PoolInfo& pool : map.get_pools()) {
+  for (const PoolInfo& pool : list_balanced_pools(map)) {
     total_replica_count += get_pg_count(pool) * pool.replica_count;
     for (const auto& [zone, count] : compute_zone_replica_counts(pool, weights)) {
       loads[zone] += get_pg_count(pool) * count;

@@ -6,8 +6,8 @@
 
 namespace reckon {
 
-// A node's load is the number of target sets that contain it, over all pools, divided by its share
-// by weight. 1.0 is a perfect balance.
+// A node's load is the number of target sets that contain it, over all pools but the small
+// autoscaled ones, divided by its share by weight. 1.0 is a perfect balance.
 struct BalancePlan {
   // The new NodeInfo::correction of each node for which it changes.
   std::map<NodeId, uint32_t> corrections;

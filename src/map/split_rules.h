@@ -6,6 +6,9 @@
 
 namespace reckon {
 
+// A new autoscaled pool has at most this many pgs.
+inline constexpr uint32_t kMaxInitialPgCount = 32;
+
 // The only test of whether a cluster may begin to split pgs. If it fails, `pool set` refuses a pg
 // count and autoscaling, new pools are not autoscaled, and the monitors begin no further batch.
 // Fails with InvalidArgument, naming the remedy.

@@ -5,21 +5,23 @@
 #include <numbers>
 
 #include "common/units.h"
-#include "map/map_types.h"
+#include "map/split_rules.h"
 
 namespace reckon {
 namespace {
 
 constexpr size_t kFullPgsPerNode = 32;
 
-// A smaller pool does not split, whatever its share of the data or load.
+// A smaller pool splits only under kHighLoad, whatever its share of the data or load.
 constexpr uint64_t kMinSplitSizeBytes = 64 * kMiB;
 constexpr uint64_t kMinSplitRecordCount = 2000;
 constexpr uint64_t kMinRecordsPerPg = 2;
 
 // A transfer of this size costs about as much as a request.
 constexpr double kBytesPerRequest = 32 * kKiB;
+// In requests per second.
 constexpr double kMinSplitLoad = 100;
+constexpr double kHighLoad = 10'000;
 // A pool that has all the load gets this fraction of the full count: 12 to 24 replicas per node.
 constexpr double kLoadFraction = 1.0 / 8;
 // A pool that fills this fraction of the disks gets the full count, whatever the other pools have.
@@ -52,16 +54,17 @@ uint32_t compute_full_pg_count(size_t node_count) {
 }
 
 uint32_t compute_initial_pg_count(size_t pool_count) {
-  constexpr size_t kMinCount = 4;
-  constexpr size_t kMaxCount = 32;
   // The count halves whenever the pool count doubles, from 32 pools on.
-  return std::clamp(std::bit_floor(32 * kMaxCount / (pool_count + 1)), kMinCount, kMaxCount);
+  const size_t count = std::bit_floor(size_t{32} * kMaxInitialPgCount / (pool_count + 1));
+  return std::clamp<size_t>(count, 1, kMaxInitialPgCount);
 }
 
 PgCountDecision decide_pg_count(uint32_t pg_count, uint32_t replica_count, const PoolActivity& pool,
                                 const ClusterActivity& cluster) {
   const uint64_t record_count = pool.record_count / replica_count;
-  if (pool.size_bytes / replica_count < kMinSplitSizeBytes && record_count < kMinSplitRecordCount) {
+  const double load = compute_load(pool);
+  if (pool.size_bytes / replica_count < kMinSplitSizeBytes && record_count < kMinSplitRecordCount &&
+      load < kHighLoad) {
     return {pg_count};
   }
   const uint64_t full_count = compute_full_pg_count(cluster.node_count);
@@ -82,7 +85,6 @@ PgCountDecision decide_pg_count(uint32_t pg_count, uint32_t replica_count, const
       scale_count(std::max(compute_share(size_bytes, static_cast<double>(cluster.total.size_bytes)),
                            compute_share(static_cast<double>(pool.record_count),
                                          static_cast<double>(cluster.total.record_count))));
-  const double load = compute_load(pool);
   const uint64_t count_for_load =
       load < kMinSplitLoad
           ? 0

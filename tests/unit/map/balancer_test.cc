@@ -50,5 +50,15 @@ TEST(Balancer, ChangesNothingThatItCannotImprove) {
           .corrections.empty());
 }
 
+TEST(Balancer, IgnoresPoolsThatAutoscalingHasLeftSmall) {
+  const MapPointer map = make_synthetic_map({.node_count = 60, .pg_count = 2048}).value();
+  MapEditor editor(map);
+  for (int index = 0; index < 500; ++index) {
+    ASSERT_TRUE(editor.create_pool(
+        {.name = fmt::format("bucket{}", index), .pg_count = 4, .is_autoscaled = true}));
+  }
+  EXPECT_EQ(plan_balance(editor.build_map()).corrections, plan_balance(map).corrections);
+}
+
 }  // namespace
 }  // namespace reckon

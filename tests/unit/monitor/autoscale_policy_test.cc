@@ -20,9 +20,10 @@ PgCountDecision decide_beside(const PoolActivity& pool, PoolActivity others = {}
   return decide_pg_count(32, 3, pool, {600, 2400 * kTebibyte, other_pg_count + 32, others += pool});
 }
 
-TEST(AutoscalePolicy, KeepsASmallPoolWhateverItsLoad) {
+TEST(AutoscalePolicy, SplitsASmallPoolOnlyUnderAHighLoad) {
   EXPECT_EQ(decide_beside({}), (PgCountDecision{32}));
-  EXPECT_EQ(decide_beside(make_activity(10 * kMiB, 1'000'000)), (PgCountDecision{32}));
+  EXPECT_EQ(decide_beside(make_activity(10 * kMiB, 5000)), (PgCountDecision{32}));
+  EXPECT_EQ(decide_beside(make_activity(10 * kMiB, 50'000)), (PgCountDecision{64}));
 }
 
 TEST(AutoscalePolicy, GivesAPoolItsShareOfTheData) {
@@ -77,12 +78,12 @@ TEST(AutoscalePolicy, SplitsAPoolThatFillsTheDisksWhateverTheOtherPgs) {
             kFullCount / 4);
 }
 
-TEST(AutoscalePolicy, StartsTheMaximumOfPoolsWithFewerPgsThanOneFullPool) {
+TEST(AutoscalePolicy, StartsTheMaximumOfPoolsWithAFractionOfTheFullCount) {
   uint64_t total_count = 0;
   for (size_t count = 0; count < 4096; ++count) total_count += compute_initial_pg_count(count);
   EXPECT_EQ(compute_initial_pg_count(0), 32);
-  EXPECT_EQ(compute_initial_pg_count(4095), 4);
-  EXPECT_LT(total_count, compute_full_pg_count(600));
+  EXPECT_EQ(compute_initial_pg_count(4095), 1);
+  EXPECT_LT(total_count, compute_full_pg_count(600) / 4);
 }
 
 }  // namespace
