@@ -1,7 +1,6 @@
 #include "simulation/load/open_loop_load.h"
 
 #include <ostream>
-#include <set>
 
 #include "simulation/checks/convergence.h"
 
@@ -36,14 +35,9 @@ OpenLoopLoad::OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, doubl
       role_(role),
       start_time_(cluster.get_time()) {
   while (clients_.size() < client_count) clients_.push_back(add_client());
-  cluster.get_network().add_frame_observer(
-      [send_count = send_count_,
-       started_clients = std::set<const SimulatedMachine*>()](const SentFrame& sent) mutable {
-        if (!sent.source->get_name().starts_with("client")) return;
-        const bool is_first_seed_request = sent.frame.type == datagram::SeedRequest::kType &&
-                                           started_clients.insert(sent.source).second;
-        if (!is_first_seed_request) ++*send_count;
-      });
+  cluster.get_network().add_frame_observer([send_count = send_count_](const SentFrame& sent) {
+    if (sent.source->get_name().starts_with("client")) ++*send_count;
+  });
 }
 
 std::shared_ptr<OpenLoopLoad::Client> OpenLoopLoad::add_client() {
@@ -155,8 +149,12 @@ LoadSummary OpenLoopLoad::summarize_interval(Duration start_time, Duration end_t
     if (is_in_interval(record.success_time))
       summary.successes_per_second += 1.0s / (end_time - start_time);
     if (!is_in_interval(record.start_time)) continue;
-    if (record.success_time == Duration::max()) ++summary.failure_count;
     latencies.push_back(record.success_time - record.start_time);
+    if (record.success_time == Duration::max()) {
+      ++summary.failure_count;
+    } else {
+      summary.longest_success = std::max(summary.longest_success, latencies.back());
+    }
     (record.is_write ? write_latencies : read_latencies).push_back(latencies.back());
   }
   summary.operation_count = latencies.size();

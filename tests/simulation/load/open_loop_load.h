@@ -17,6 +17,7 @@ struct LoadSummary {
   Duration read_p99{};
   Duration write_p99{};
   Duration p999{};
+  Duration longest_success{};
 
   bool meets_steady_slo() const { return read_p99 <= 50ms && write_p99 <= 100ms && p999 <= 500ms; }
   bool meets_flap_slo() const { return read_p99 <= 100ms && write_p99 <= 500ms && p999 <= 2s; }

@@ -18,6 +18,8 @@ struct FlapOptions {
   uint32_t node_count = 600;
   uint32_t rack_count = 15;
   uint32_t zone_count = 0;
+  uint32_t monitor_count = 3;
+  std::optional<unsigned> node_kill_second;
   uint32_t pg_count = 32768;
   size_t client_count = 4;
   double rate = 10'000;
@@ -33,6 +35,11 @@ struct FlapOptions {
   unsigned max_steal_ms = 50;
   double slow_steal_fraction = 0.5;
   unsigned max_slow_steal_ms = 80;
+  double slow_machine_share = 0;
+  double burst_probability = 0;
+  double burst_steal_fraction = 0.3;
+  double monitor_steal_fraction = 0;
+  double monitor_slowdown = 1;
   uint32_t max_slow_percent = SlowNodeOptions().max_percent;
   unsigned max_sync_ms = 1;
   unsigned shared_sync_rate = 0;
@@ -51,7 +58,8 @@ struct FlapOptions {
 };
 
 ClusterOptions make_cluster_options(const FlapOptions& flap) {
-  ClusterOptions options{.node_count = flap.node_count,
+  ClusterOptions options{.monitor_count = flap.monitor_count,
+                         .node_count = flap.node_count,
                          .rack_count = flap.rack_count,
                          .zone_count = flap.zone_count,
                          .pool = {.name = "default", .pg_count = flap.pg_count},
@@ -76,39 +84,88 @@ ClusterOptions make_cluster_options(const FlapOptions& flap) {
   options.node_cpus = {flap.node_count, cpu};
   cpu.core_count = 1;
   options.monitor_cpus = {1, flap.machine_node_count > 1 ? SimulatedCpuOptions{} : cpu};
+  options.monitor_cpus.cpu.slowdown *= flap.monitor_slowdown;
   cpu.core_count = flap.machine_core_count;
   if (flap.has_separate_machines) options.node_cpus = {flap.machine_node_count, cpu};
   return options;
 }
 
 std::vector<SimulatedServer*> select_faulty_servers(SimulatedCluster& cluster,
-                                                    std::string_view fault) {
-  if (fault == "election") return {cluster.find_leader()};
-  if (fault != "pause" && fault != "kill") return {};
+                                                    const FlapOptions& flap) {
+  if (flap.fault == "election") return {cluster.find_leader()};
+  if (flap.fault != "pause" && flap.fault != "kill" && flap.fault != "cut-off") return {};
   std::vector<SimulatedServer*> servers;
-  SimulatedMonitor* const leader = cluster.find_leader();
-  const std::string zone = leader != nullptr ? leader->get_options().zone : "";
+  std::string zone;
+  if (flap.zone_count > 0) {
+    const uint32_t zone_index = cluster.find_leader()->get_options().id.value % flap.zone_count;
+    zone = fmt::format("zone{}", zone_index);
+    for (uint32_t id = zone_index; id < flap.monitor_count; id += flap.zone_count) {
+      servers.push_back(&cluster.get_monitors()[id]);
+    }
+  }
   for (SimulatedNode& node : cluster.get_nodes()) {
     const NodeOptions& options = node.get_options();
     if (zone.empty() ? options.rack == "rack0" : options.zone == zone) servers.push_back(&node);
   }
-  if (!zone.empty()) servers.push_back(leader);
   return servers;
 }
 
 // The fault lasts for the first half of each period.
 void start_flapping(SimulatedCluster& cluster, const FlapOptions& flap) {
   const Duration period = flap.period_seconds * 1s;
-  for (SimulatedServer* const server : select_faulty_servers(cluster, flap.fault)) {
+  for (SimulatedServer* const server : select_faulty_servers(cluster, flap)) {
     if (flap.fault == "kill") {
       server->crash();
       cluster.schedule_event(period / 2, [server] { server->start(); });
+    } else if (flap.fault == "cut-off") {
+      cluster.get_network().isolate_machine(server->get_machine());
+      cluster.schedule_event(period / 2, [&cluster, server] {
+        cluster.get_network().rejoin_machine(server->get_machine());
+      });
     } else {
       server->get_process().pause();
       cluster.schedule_event(period / 2, [server] { server->get_process().resume(); });
     }
   }
   cluster.schedule_event(period, [&] { start_flapping(cluster, flap); });
+}
+
+void kill_serving_node(SimulatedCluster& cluster) {
+  std::ranges::find_if(cluster.get_nodes(), [&](const SimulatedNode& node) {
+    return cluster.get_latest_map()->is_eligible(node.get_id(), Eligibility::UpAndIn);
+  })->crash();
+}
+
+void set_steal(const SimulatedServer& server, double fraction, unsigned max_duration_ms) {
+  SimulatedCpuOptions& cpu = server.get_machine().get_cpu()->get_options();
+  cpu.steal_fraction = fraction;
+  cpu.max_steal_duration = max_duration_ms * 1ms;
+}
+
+// Draws the steal of each machine for the next second, as on contended hosts.
+void draw_steal(SimulatedCluster& cluster, const FlapOptions& flap) {
+  SeededRandom slow_machines(flap.seed);
+  for (uint32_t id = 0; id < flap.node_count; id += flap.machine_node_count) {
+    const SimulatedNode& node = cluster.get_node(NodeId{id});
+    if (slow_machines.draw_bool(flap.slow_machine_share)) {
+      set_steal(node, flap.slow_steal_fraction, flap.max_slow_steal_ms);
+    } else if (cluster.get_random().draw_bool(flap.burst_probability)) {
+      set_steal(node, flap.burst_steal_fraction, flap.max_slow_steal_ms);
+    } else {
+      set_steal(node, flap.cpu.steal_fraction, flap.max_steal_ms);
+    }
+  }
+}
+
+// Gives the monitors' machines steal that is evenly spaced up to `monitor_steal_fraction`, in
+// descending order from the current leader.
+void slow_down_monitors(SimulatedCluster& cluster, const FlapOptions& flap) {
+  const uint32_t leader_id = cluster.find_leader()->get_options().id.value;
+  for (uint32_t rank = 0; rank < flap.monitor_count; ++rank) {
+    set_steal(cluster.get_monitors()[(leader_id + rank) % flap.monitor_count],
+              flap.monitor_steal_fraction * (flap.monitor_count - rank) / flap.monitor_count,
+              flap.max_slow_steal_ms);
+  }
 }
 
 void limit_node_links(SimulatedCluster& cluster, double bytes_per_second) {
@@ -161,9 +218,8 @@ Task<void> repeat_drains(SimulatedCluster& cluster, Duration period) {
 void select_slow_nodes(SimulatedCluster& cluster, const FlapOptions& flap, uint32_t index) {
   for (SimulatedNode& node : cluster.get_nodes()) {
     const bool is_slow = node.get_id().value * 10 / flap.node_count == index % 10;
-    SimulatedCpuOptions& cpu = node.get_machine().get_cpu()->get_options();
-    cpu.steal_fraction = is_slow ? flap.slow_steal_fraction : flap.cpu.steal_fraction;
-    cpu.max_steal_duration = (is_slow ? flap.max_slow_steal_ms : flap.max_steal_ms) * 1ms;
+    set_steal(node, is_slow ? flap.slow_steal_fraction : flap.cpu.steal_fraction,
+              is_slow ? flap.max_slow_steal_ms : flap.max_steal_ms);
   }
   if (flap.fault != "moving-slow") return;
   cluster.schedule_event(flap.period_seconds * 1s,
@@ -197,7 +253,12 @@ void run_flap(const FlapOptions& flap) {
   std::vector<std::string> details;
   TaskScope admin_task;
   for (unsigned second = 0; second < end_second; ++second) {
+    if (flap.slow_machine_share + flap.burst_probability > 0) draw_steal(cluster, flap);
+    if (second == flap.warmup_seconds && flap.monitor_steal_fraction > 0) {
+      slow_down_monitors(cluster, flap);
+    }
     if (second == flap.warmup_seconds) start_flapping(cluster, flap);
+    if (second == flap.node_kill_second) kill_serving_node(cluster);
     if (second == flap.warmup_seconds && flap.fault == "drain") {
       admin_task.spawn(repeat_drains(cluster, flap.period_seconds * 1s));
     }
@@ -224,8 +285,9 @@ void run_flap(const FlapOptions& flap) {
     std::cout << second << " s: " << load.summarize_interval(second * 1s, (second + 1) * 1s) << ' '
               << details[second] << '\n';
   }
-  std::cout << "after the warm-up: "
-            << load.summarize_interval(flap.warmup_seconds * 1s, end_second * 1s)
+  const LoadSummary summary = load.summarize_interval(flap.warmup_seconds * 1s, end_second * 1s);
+  std::cout << "after the warm-up: " << summary
+            << " longest_success=" << format_latency(summary.longest_success)
             << " marked_down=" << get_event_counts()["monitor_node_marked_down"]
             << " marked_slow=" << get_event_counts()["monitor_node_marked_slow"]
             << " waited_for_peering=" << get_event_counts()["pg_request_waited_for_peering"]
@@ -239,14 +301,17 @@ int run_program(int argument_count, char** arguments) {
   app.option_defaults()->always_capture_default();
   FlapOptions flap;
   app.add_option("--seed", flap.seed);
-  app.add_option("--fault", flap.fault,
-                 "Pauses, kills, drains or destroys a rack, gives the pool an erasure code, pauses "
-                 "the monitor leader, or slows down a fixed or moving tenth of the nodes")
-      ->check(CLI::IsMember({"pause", "kill", "drain", "destroy", "encode", "election", "slow",
-                             "moving-slow", "none"}));
+  app.add_option(
+         "--fault", flap.fault,
+         "Pauses, kills, cuts off, drains or destroys a rack, gives the pool an erasure "
+         "code, pauses the monitor leader, or slows down a fixed or moving tenth of the nodes")
+      ->check(CLI::IsMember({"pause", "kill", "cut-off", "drain", "destroy", "encode", "election",
+                             "slow", "moving-slow", "none"}));
+  app.add_option("--node-kill-at", flap.node_kill_second, "Kills one more node in this second");
+  app.add_option("--monitors", flap.monitor_count)->check(CLI::IsMember({1, 3, 5}));
   app.add_option("--nodes", flap.node_count)->check(CLI::Range(4, 1000));
   app.add_option("--racks", flap.rack_count)->check(CLI::Range(4, 1000));
-  app.add_option("--zones", flap.zone_count, "A pause or kill then hits the leader's whole zone")
+  app.add_option("--zones", flap.zone_count, "A pause, kill or cut-off hits the leader's zone")
       ->check(CLI::Range(0, 5));
   app.add_option("--pgs", flap.pg_count)->check(CLI::PositiveNumber);
   app.add_option("--clients", flap.client_count)->check(CLI::PositiveNumber);
@@ -272,6 +337,17 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--slow-steal", flap.slow_steal_fraction, "As --steal, for the slow nodes")
       ->check(CLI::Range(0.0, 0.9));
   app.add_option("--slow-steal-ms", flap.max_slow_steal_ms)->check(CLI::PositiveNumber);
+  app.add_option("--slow-machines", flap.slow_machine_share, "The share with --slow-steal")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--bursts", flap.burst_probability,
+                 "The share of the machines with --burst-steal, drawn in each second")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--burst-steal", flap.burst_steal_fraction)->check(CLI::Range(0.0, 0.9));
+  app.add_option("--monitor-steal", flap.monitor_steal_fraction,
+                 "The leader's steal after the warm-up; the other monitors have less")
+      ->check(CLI::Range(0.0, 0.9));
+  app.add_option("--monitor-slowdown", flap.monitor_slowdown, "Emulates a larger cluster")
+      ->check(CLI::PositiveNumber);
   app.add_option("--max-slow-percent", flap.max_slow_percent, "As monitor.max_slow_node_percent");
   app.add_option("--sync-ms", flap.max_sync_ms, "The longest disk operation")
       ->check(CLI::PositiveNumber);
