@@ -56,64 +56,46 @@ TEST_F(SlowNodeTest, ThresholdIsAMultipleOfTheMedian) {
   EXPECT_THAT(collect_slow_nodes(5s), ElementsAre(0));
 }
 
-TEST_F(SlowNodeTest, NoisyReportsMarkOnlyANodeWhoseMeanIsHigh) {
-  for (uint32_t round = 0; round < 40; ++round) {
-    for (uint32_t id = 0; id < 12; ++id) {
-      const uint32_t rank = (id * 5 + round * 7) % 12;
-      set_stalled_percent(id, rank < 4 ? 0 : rank < 11 ? 6 : 32);
-    }
-    set_stalled_percent(0, 32);
-    simulation_.run_for(500ms);
+TEST_F(SlowNodeTest, BurstsOf30PercentMarkNoNode) {
+  for (uint32_t round = 0; round < 24; ++round) {
+    for (uint32_t id = 0; id < 12; ++id) set_stalled_percent(id, (id + round) % 12 < 3 ? 30 : 0);
+    EXPECT_THAT(collect_slow_nodes(1s), IsEmpty());
   }
-  EXPECT_THAT(collect_slow_nodes(100ms), ElementsAre(0));
 }
 
-TEST_F(SlowNodeTest, SaturationReturnsTheSurplusAndReplacesNoNode) {
-  for (const uint32_t id : {0, 1}) mark_slow(id);
-  set_stalled_percent(0, 1);
-  set_stalled_percent(1, 8);
-  for (uint32_t id = 2; id < 12; ++id) set_stalled_percent(id, 12);
-  EXPECT_LT(wait_until([&] { return !is_slow(kNode); }), 5s);
-  set_stalled_percent(2, 70);
-  EXPECT_THAT(collect_slow_nodes(20s), ElementsAre(1));
-}
-
-TEST_F(SlowNodeTest, BurstThatStallsTheUpperQuartileLowersTheLimitAtOnce) {
-  for (uint32_t id = 2; id < 6; ++id) set_stalled_percent(id, 12);
+TEST_F(SlowNodeTest, SaturationMarksOnlyTheNodeThatRunsForHalfOfTheTime) {
+  const std::array percents{4, 5, 7, 9, 10, 11, 11, 14, 17, 25, 40, 49};
+  for (uint32_t id = 0; id < 10; ++id) set_stalled_percent(id, percents[id]);
   simulation_.run_for(200ms);
-  for (const uint32_t id : {0, 1}) set_stalled_percent(id, 45);
-  EXPECT_EQ(collect_slow_nodes(10s).size(), 1);
+  for (const uint32_t id : {10, 11}) set_stalled_percent(id, percents[id]);
+  EXPECT_THAT(collect_slow_nodes(20s), ElementsAre(11));
 }
 
-TEST_F(SlowNodeTest, SurplusNodeIsTheOneThatHadFewerStallsUnderLoad) {
-  set_stalled_percent(0, 70);
-  wait_until([&] { return is_slow(kNode); });
-  mark_slow(1);
-  set_stalled_percent(0, 1);
-  set_stalled_percent(1, 3);
-  simulation_.run_for(10s);
-  for (uint32_t id = 2; id < 12; ++id) set_stalled_percent(id, 12);
-  EXPECT_LT(wait_until([&] { return !is_slow(NodeId{1}); }), 5s);
-  EXPECT_THAT(collect_slow_nodes(5s), ElementsAre(0));
+TEST_F(SlowNodeTest, MovingSetIsFollowedWhileTheOtherNodesHaveSomeStalls) {
+  for (uint32_t id = 0; id < 12; ++id) set_stalled_percent(id, id < 9 ? 8 : 14);
+  for (uint32_t id = 0; id < 8; ++id) {
+    set_stalled_percent(id, 38);
+    EXPECT_LT(wait_until([&] { return is_slow(NodeId{id}); }), 700ms);
+    simulation_.run_for(9s);
+    set_stalled_percent(id, 8);
+  }
 }
 
-TEST_F(SlowNodeTest, NodeWithTwiceTheStallsReplacesAnotherNearSaturation) {
-  set_stalled_percent(0, 25);
-  wait_until([&] { return is_slow(kNode); });
-  set_stalled_percent(0, 1);
-  for (uint32_t id = 1; id < 12; ++id) set_stalled_percent(id, 10);
-  simulation_.run_for(5s);
-  set_stalled_percent(1, 70);
-  EXPECT_LT(wait_until([&] { return is_slow(NodeId{1}); }), 5s);
+TEST_F(SlowNodeTest, RecoveredNodeReturnsEarlyWhenTheOthersBecomeBusy) {
+  for (const uint32_t id : {0, 1}) mark_slow(id);
+  set_stalled_percent(0, 2);
+  for (uint32_t id = 2; id < 12; ++id) nodes_[id]->report.cpu->busy_percent = 85;
+  EXPECT_LT(wait_until([&] { return !is_slow(kNode); }), 5s);
   EXPECT_THAT(collect_slow_nodes(5s), ElementsAre(1));
 }
 
-TEST_F(SlowNodeTest, EachFurtherNodeNeedsMoreStalls) {
-  set_stalled_percent(0, 25);
-  wait_until([&] { return is_slow(kNode); });
-  set_stalled_percent(1, 25);
-  EXPECT_THAT(collect_slow_nodes(15s), ElementsAre(0));
-  EXPECT_LT(mark_slow(1), 700ms);
+TEST_F(SlowNodeTest, NodeWhoseStallsHadOutlastedItsLoadReturnsEarly) {
+  for (const Duration period : {30s, 60s}) {
+    mark_slow(0);
+    simulation_.run_for(5s);
+    set_stalled_percent(0, 2);
+    EXPECT_NEAR(wait_until([&] { return !is_slow(kNode); }) / 1.0s, period / 8.0s, 0.5);
+  }
 }
 
 TEST_F(SlowNodeTest, FewerNodesAreMarkedWhileTheOthersAreBusy) {
@@ -158,13 +140,12 @@ TEST_F(SlowNodeTest, RecoveredNodeReturnsEarlyOnlyAtTheLimit) {
 }
 
 TEST_F(SlowNodeTest, PeriodDoublesWithEachRecurrenceAndSurvivesAnElection) {
-  // The mean of the stalls takes up to 2.5 s to decay.
   for (const Duration period : {30s, 60s, 120s}) {
-    EXPECT_NEAR(measure_slow_period() / 1.0s, period / 1.0s + 1, 1.5);
+    EXPECT_NEAR(measure_slow_period() / 1.0s, period / 1.0s, 1);
     replace_leader();
   }
   simulation_.run_for(250s);
-  EXPECT_NEAR(measure_slow_period() / 1.0s, 31, 1.5);
+  EXPECT_NEAR(measure_slow_period() / 1.0s, 30, 1);
 }
 
 TEST_F(SlowNodeTest, OccasionalStallsOnlyDelayTheReturn) {
