@@ -1,21 +1,13 @@
 #include "node/stall_meter.h"
 
-#include <algorithm>
-#include <cmath>
+#include <utility>
 
 namespace reckon {
 namespace {
 
-constexpr double kSampleWeight = 1.0 / 64;
-// Limits the effect of one pause, however long, to 12% of the mean.
-constexpr int64_t kMaxSamplesPerStall = 8;
 constexpr Duration kTrafficLifetime = 5s;
 
 }  // namespace
-
-StallMeter::StallMeter(Scheduler& scheduler) : scheduler_(scheduler), timer_(scheduler) {
-  start_timer();
-}
 
 CpuReport StallMeter::build_report(uint64_t traffic_count, bool is_slow) {
   const MonotonicTime now = scheduler_.get_time();
@@ -23,37 +15,10 @@ CpuReport StallMeter::build_report(uint64_t traffic_count, bool is_slow) {
     traffic_end_time_ = now + kTrafficLifetime;
   }
   const bool has_traffic = now < traffic_end_time_;
-  is_active_ = has_traffic || is_slow;
-  return {.stalled_percent = static_cast<uint32_t>(std::lround(100 * stalled_share_)),
-          .busy_percent = static_cast<uint32_t>(std::lround(100 * busy_share_)),
+  sampler_.set_active(has_traffic || is_slow);
+  return {.stalled_percent = sampler_.get_stalled_percent(),
+          .busy_percent = sampler_.get_busy_percent(),
           .has_traffic = has_traffic};
-}
-
-void StallMeter::start_timer() {
-  const Duration interval = is_active_ ? kActiveInterval : kIdleInterval;
-  timer_.start(interval, [this, interval, start_time = scheduler_.get_time(),
-                          start_cpu_time = scheduler_.get_cpu_time()] {
-    take_samples(interval, start_time, start_cpu_time);
-    start_timer();
-  });
-}
-
-void StallMeter::take_samples(Duration interval, MonotonicTime start_time,
-                              Duration start_cpu_time) {
-  const Duration elapsed = std::max(scheduler_.get_time() - start_time, interval);
-  const Duration cpu_time = scheduler_.get_cpu_time() - start_cpu_time;
-  // One long callback explains a lateness up to its own CPU time.
-  const Duration stall =
-      cpu_time >= elapsed - interval ? 0s : elapsed - std::max(interval, cpu_time);
-  // A stall also covers the later samples that were due during it.
-  const int64_t stalled_count =
-      stall > kMinStallDuration
-          ? std::min((stall - kMinStallDuration) / interval + 1, kMaxSamplesPerStall)
-          : 0;
-  const double weight =
-      1 - std::pow(1 - kSampleWeight, static_cast<double>(std::max<int64_t>(stalled_count, 1)));
-  stalled_share_ += weight * ((stalled_count > 0 ? 1 : 0) - stalled_share_);
-  busy_share_ += weight * (std::chrono::duration<double>(cpu_time) / elapsed - busy_share_);
 }
 
 }  // namespace reckon

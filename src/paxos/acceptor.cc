@@ -200,7 +200,7 @@ Task<void> Acceptor::catch_up(Address leader_address, Ballot ballot) {
 
 AcceptReply Acceptor::make_accept_reply() const {
   AcceptReply reply{make_vote(), context_.storage.get_durable_position(),
-                    context_.is_disk_stalled()};
+                    context_.is_disk_stalled(), context_.stalls.get_stalled_percent()};
   if (cold_start_ballot_ == context_.get_promised_ballot()) {
     reply.vote.incarnation = Incarnation{cold_start_ballot_->generation};
   }

@@ -72,6 +72,18 @@ Future<Candidate::Replies> Candidate::broadcast(const Request& request, Duration
   return round->result;
 }
 
+void Candidate::register_handlers() {
+  witnesses_.register_handler();
+  context_.messenger.register_handler<CampaignNotice>(
+      {Role::Monitor}, [this](const CampaignNotice& notice) {
+        if (notice.ballot == context_.get_promised_ballot() && scope_.get_task_count() == 0 &&
+            acceptor_.is_voter() && context_.is_member(context_.options.id) &&
+            context_.scheduler.get_time() >= next_attempt_time_) {
+          scope_.spawn(replace_leader(notice.ballot));
+        }
+      });
+}
+
 void Candidate::handle_tick() {
   witnesses_.discard_expired_reports();
   if (scope_.get_task_count() > 0 || context_.scheduler.get_time() < next_attempt_time_) return;
@@ -126,12 +138,30 @@ Task<Result<void>> Candidate::campaign() {
   if (!acceptor_.is_voter() || !has_granting_majority(pre_votes)) {
     co_return make_error(ErrorCode::Unavailable, "waiting for a message from the leader");
   }
+  co_return co_await run_election(choose_ballot(highest_ballot));
+}
+
+Task<void> Candidate::replace_leader(Ballot ballot) {
+  members_ = context_.applier.get_members();
+  // Without a path to a majority, its ballot would only depose the leader.
+  const Replies pre_votes =
+      co_await broadcast(make_pre_vote(), context_.options.probe_timeout,
+                         std::bind_front(&Candidate::has_voter_majority, this));
+  if (!has_voter_majority(pre_votes) || !acceptor_.is_voter() ||
+      std::max(find_highest_promise(pre_votes), context_.get_promised_ballot()) != ballot) {
+    co_return;
+  }
+  // The timeout of the election covers a failure.
+  std::ignore = co_await run_election(choose_ballot(ballot));
+}
+
+Ballot Candidate::choose_ballot(const Ballot& highest_ballot) {
   // The highest promise can be that of a learner whose log no voter continues.
   const uint64_t round =
       have_same_lineage(highest_ballot, context_.get_log().get_last_position().ballot)
           ? highest_ballot.round + 1
           : draw_lineage_round(context_.scheduler, highest_ballot.round);
-  co_return co_await run_election({highest_ballot.generation, round, context_.options.id});
+  return {highest_ballot.generation, round, context_.options.id};
 }
 
 Task<Result<void>> Candidate::run_election(Ballot ballot) {

@@ -16,7 +16,7 @@ class Candidate {
   // `on_elected` runs when phase 1 of the promised ballot is complete.
   Candidate(Context& context, Acceptor& acceptor, Callback<LeaderStart> on_elected);
 
-  void register_handlers() { witnesses_.register_handler(); }
+  void register_handlers();
   void handle_tick();
   // Leaves the next election to the other monitors.
   void postpone_attempts();
@@ -32,6 +32,9 @@ class Candidate {
 
   Task<void> run_attempt();
   Task<Result<void>> campaign();
+  // Campaigns although the leader of `ballot` is active, which has asked for that.
+  Task<void> replace_leader(Ballot ballot);
+  Ballot choose_ballot(const Ballot& highest_ballot);
   Task<Result<void>> run_election(Ballot ballot);
   // Fetches the log of `source`, which has promised `ballot`, if it is more recent.
   Task<Result<void>> adopt_log(const StateReply& source, Ballot ballot);

@@ -2,6 +2,8 @@
 
 #include "paxos/applier.h"
 #include "rpc/messenger.h"
+#include "runtime/backoff.h"
+#include "runtime/stall_sampler.h"
 
 namespace reckon::paxos {
 
@@ -14,6 +16,10 @@ struct Context {
   const Options options;
   Storage storage{scheduler, file_system, options.snapshot_threshold_bytes};
   Applier applier{options, storage, state_machine};
+  StallSampler stalls{scheduler};
+  // These outlast a ballot, because load may stall whichever monitor leads.
+  Backoff handover_backoff{options.min_handover_interval, options.max_handover_interval};
+  MonotonicTime next_handover_time = MonotonicTime::min();
 
   bool is_member(MonitorId id) const { return applier.get_members().contains(id); }
   // Returns the address of this monitor's id among the members, or an empty one.

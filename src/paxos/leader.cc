@@ -5,6 +5,12 @@
 #include "common/event_counter.h"
 
 namespace reckon::paxos {
+namespace {
+
+// On a busy host a follower has fewer stalls than the leader only because it has less work.
+constexpr uint32_t kMinStallRatio = 4;
+
+}  // namespace
 
 Leader::Leader(Context& context, Acceptor& acceptor, const Ballot& ballot, LeaderStart start)
     : context_(context),
@@ -117,6 +123,29 @@ void Leader::handle_tick() {
     if (id != context_.options.id) send_accept(id, peer, {});
   }
   handle_reply(acceptor_.make_accept_reply(), round_);
+  hand_over_if_slow();
+}
+
+// Every lease and every change of members waits for the leader's event loop.
+void Leader::hand_over_if_slow() {
+  const uint32_t own_percent = context_.stalls.get_stalled_percent();
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (!is_ready() || own_percent < context_.options.handover_stalled_percent ||
+      now < context_.next_handover_time) {
+    return;
+  }
+  const auto get_percent = [this](MonitorId id) {
+    return peers_.at(id).stalled_percent.value_or(100);
+  };
+  const std::vector<MonitorId> ids = list_current_members();
+  const auto successor = std::ranges::min_element(ids, {}, get_percent);
+  if (successor == ids.end() || kMinStallRatio * get_percent(*successor) > own_percent) return;
+  RECKON_COUNT_EVENT("paxos_handover_requested");
+  spdlog::warn("handing the leadership to monitor {}: stalled_percent={} its_stalled_percent={}",
+               *successor, own_percent, get_percent(*successor));
+  context_.next_handover_time = now + context_.handover_backoff.get_next_delay(context_.scheduler);
+  context_.messenger.send_notice({*successor, *find_address(*successor)}, CampaignNotice{ballot_},
+                                 {.channel = Channel::Control});
 }
 
 void Leader::resign() {
@@ -217,6 +246,7 @@ void Leader::handle_reply(const AcceptReply& reply, uint64_t round) {
   Peer& peer = peers_.at(reply.vote.id);
   peer.silent_tick_count = 0;
   peer.is_disk_stalled = reply.is_disk_stalled;
+  peer.stalled_percent = reply.stalled_percent;
   Acknowledgement& acknowledged = peer.acknowledged;
   if (acknowledged.vote.incarnation != reply.vote.incarnation) acknowledged = {reply.vote};
   acknowledged.round = std::max(acknowledged.round, round);
@@ -231,7 +261,7 @@ void Leader::handle_reply(const AcceptReply& reply, uint64_t round) {
   schedule_flush();
 }
 
-uint64_t Leader::get_majority_value(uint64_t Acknowledgement::* field) const {
+uint64_t Leader::get_majority_value(uint64_t Acknowledgement::*field) const {
   std::vector<uint64_t> values;
   values.reserve(peers_.size());
   for (const auto& [id, peer] : peers_) {

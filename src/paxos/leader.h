@@ -63,6 +63,7 @@ class Leader {
     // After a failed call, the peer gets only one heartbeat per tick until it answers.
     bool is_reachable = true;
     bool is_disk_stalled = false;
+    std::optional<uint32_t> stalled_percent;
   };
 
   struct Observer {
@@ -86,13 +87,14 @@ class Leader {
   const Address* find_address(MonitorId id) const;
   bool is_responsive_member(MonitorId id) const;
   bool can_keep_leading() const;
+  void hand_over_if_slow();
   void schedule_flush();
   void flush();
   void send_updates(MonitorId id, Peer& peer);
   void send_accept(MonitorId id, Peer& peer, std::vector<Entry> entries);
   void handle_reply(const AcceptReply& reply, uint64_t round);
   // Returns the highest value of `field` that a majority of countable votes has reached.
-  uint64_t get_majority_value(uint64_t Acknowledgement::* field) const;
+  uint64_t get_majority_value(uint64_t Acknowledgement::*field) const;
   void advance_commit();
   void advance_full_replication();
   void finish_proposal(uint64_t index, Bytes result);

@@ -162,6 +162,15 @@ struct AcceptReply {
   PaxosPosition durable_position;
   // See Context::is_disk_stalled().
   bool is_disk_stalled = false;
+  // See StallSampler. Absent from release 0.4, which does not know CampaignNotice either.
+  std::optional<uint32_t> stalled_percent;
+};
+
+// The leader of `ballot` asks the receiver to replace it, and leads until that has happened.
+struct CampaignNotice {
+  static constexpr MessageType kType{870};
+
+  Ballot ballot;
 };
 
 // Phase 2. Without entries it is a heartbeat, which is answered without waiting for the disk.

@@ -37,6 +37,12 @@ struct Options {
   // How long Replica::wait_for_full_replication() waits for the slowest monitor.
   Duration full_replication_timeout = 50ms;
 
+  // A leader whose event loop is stalled for this share of the time hands over to a follower that
+  // has at most a quarter as many. The interval between its handovers doubles.
+  uint32_t handover_stalled_percent = 40;
+  Duration min_handover_interval = 20s;
+  Duration max_handover_interval = 2h;
+
   // How long a cold start waits for absent monitors before it relies on witnesses instead.
   Duration absent_monitor_timeout = 1s;
   // How long a witness report counts. Several times the nodes' reporting interval.

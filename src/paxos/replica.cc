@@ -67,6 +67,8 @@ Result<void> Replica::start() {
 void Replica::handle_tick() {
   tick_timer_.start(context_->options.tick_interval, [this] { handle_tick(); });
   context_->storage.handle_tick();
+  // The rule is the same in every role, so that the monitors' results are comparable.
+  context_->stalls.set_active(context_->stalls.get_stalled_percent() > 0);
   acceptor_->handle_tick();
   if (leader_) leader_->handle_tick();
   if (!leader_ || leader_->has_resigned()) candidate_->handle_tick();
