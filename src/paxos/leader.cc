@@ -261,7 +261,7 @@ void Leader::handle_reply(const AcceptReply& reply, uint64_t round) {
   schedule_flush();
 }
 
-uint64_t Leader::get_majority_value(uint64_t Acknowledgement::*field) const {
+uint64_t Leader::get_majority_value(uint64_t Acknowledgement::* field) const {
   std::vector<uint64_t> values;
   values.reserve(peers_.size());
   for (const auto& [id, peer] : peers_) {

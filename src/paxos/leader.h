@@ -94,7 +94,7 @@ class Leader {
   void send_accept(MonitorId id, Peer& peer, std::vector<Entry> entries);
   void handle_reply(const AcceptReply& reply, uint64_t round);
   // Returns the highest value of `field` that a majority of countable votes has reached.
-  uint64_t get_majority_value(uint64_t Acknowledgement::*field) const;
+  uint64_t get_majority_value(uint64_t Acknowledgement::* field) const;
   void advance_commit();
   void advance_full_replication();
   void finish_proposal(uint64_t index, Bytes result);

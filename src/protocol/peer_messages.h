@@ -155,7 +155,8 @@ struct StageRequest {
   bool is_valid() const { return are_entries_consecutive(tail, committed); }
 };
 
-// From the primary of a read-only activation to the other members, once it has started.
+// To the other members: from the primary of a read-only activation once it has started, and from a
+// member that has learned of a higher purge floor.
 struct RecordNotice {
   static constexpr MessageType kType{214};
 

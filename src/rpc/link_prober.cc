@@ -26,6 +26,11 @@ constexpr Duration kMaxRoundInterval = 3s;
 // All links together repeat one round in this interval, on average over kBudgetPeriod.
 constexpr Duration kRoundCost = 25ms;
 constexpr Duration kBudgetPeriod = 1s;
+// A search beyond the connected nodes opens connections, and calls every monitor. When a zone
+// fails, every node has dozens of broken links, so all nodes together start one in this interval.
+constexpr Duration kWideSearchInterval = 500us;
+// A node may be this far ahead of its share of that rate, or half as far for a peer that is down.
+constexpr Duration kWideSearchCredit = 200ms;
 
 Bytes join_body(const Frame& frame) {
   if (frame.continuation.empty()) return frame.body;
@@ -199,6 +204,9 @@ Task<void> LinkProber::ask_relay_candidates(NodeId id) {
   Link& link = links_.at(id);
   ping_through_connected_servers(id, link);
   if (co_await wait_for_relay(id, kSearchStepInterval)) co_return;
+  while (!try_start_wide_search(id)) {
+    if (co_await wait_for_relay(id, kSearchStepInterval)) co_return;
+  }
   ping_through_nodes(id, link, kCandidateCount);
   if (co_await wait_for_relay(id, kSearchStepInterval)) co_return;
   for (const MonitorInfo& monitor : map_->get_monitors()) {
@@ -206,6 +214,15 @@ Task<void> LinkProber::ask_relay_candidates(NodeId id) {
     link.probes.spawn(ping_through_relay(id, {monitor.id, monitor.address}));
   }
   co_await wait_for_relay(id, kPingTimeout);
+}
+
+bool LinkProber::try_start_wide_search(NodeId id) {
+  const MonotonicTime now = scheduler_.get_time();
+  const Duration credit = map_->get_liveness(id).is_up ? kWideSearchCredit : kWideSearchCredit / 2;
+  if (now + credit < wide_search_time_) return false;
+  wide_search_time_ =
+      std::max(wide_search_time_, now) + kWideSearchInterval * std::ssize(map_->get_nodes());
+  return true;
 }
 
 Task<bool> LinkProber::wait_for_relay(NodeId id, Duration timeout) {

@@ -60,6 +60,7 @@ class LinkProber final : private CallRouter {
   Future<Result<PingRequest::Reply>> ping_directly(NodeId id, Link& link);
   Task<void> search_relay(NodeId id);
   Task<void> ask_relay_candidates(NodeId id);
+  bool try_start_wide_search(NodeId id);
   Task<bool> wait_for_relay(NodeId id, Duration timeout);
   const NodeInfo& get_candidate(uint64_t index) const;
   void ping_through_connected_servers(NodeId id, Link& link);
@@ -74,6 +75,8 @@ class LinkProber final : private CallRouter {
   MapPointer map_;
   // When the repeated rounds so far would have begun at the maximum sustained rate.
   MonotonicTime budget_time_;
+  // The same for the searches beyond the connected nodes.
+  MonotonicTime wide_search_time_ = MonotonicTime::min();
   // Every search starts here, so that the searches of one process share their connections.
   std::optional<uint32_t> first_candidate_index_;
   absl::flat_hash_map<ConnectionId, NodeId> pinged_nodes_;

@@ -44,6 +44,7 @@ struct PgContext {
   // Bound the peering attempts for which a request waits, and all other work at the monitors.
   SendWindow urgent_window{scheduler, options.urgent_window};
   SendWindow background_window{scheduler, options.background_window};
+  MonotonicTime next_peering_warning_time = MonotonicTime::min();
   RequestId last_request_id{.client_id = scheduler.generate_random()};
   // Returns Replica::get_min_age(), or 0 for a pg that this node does not have.
   std::function<Duration(PgId, Sequence)> get_observed_age;

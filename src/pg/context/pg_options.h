@@ -62,7 +62,8 @@ struct PgOptions {
   // For AppendPacer, in entries. The delay is well below kMinSlowLatency.
   SendWindowOptions append_window{.target_delay = 40ms, .min_limit = 64};
   // For the windows of PgContext. A whole peering attempt counts as one request.
-  SendWindowOptions urgent_window{.target_delay = 500ms, .min_limit = 2, .initial_limit = 32};
+  // Attempts are late on a slow machine whatever their number, hence the high minimum.
+  SendWindowOptions urgent_window{.target_delay = 500ms, .min_limit = 16, .initial_limit = 32};
   SendWindowOptions background_window{.target_delay = 250ms, .min_limit = 1, .initial_limit = 2};
 
   size_t request_page_row_count = 32768;

@@ -1,6 +1,9 @@
 #include "pg/peering/peering.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+
+#include <ranges>
 
 #include "common/event_counter.h"
 #include "map/placement.h"
@@ -17,6 +20,9 @@ constexpr Duration kMaxRetryDelay = 1s;
 constexpr size_t kUnconnectedStageRowCount = 8192;
 // Most nodes that are down never answer, and the next attempt may find a member that is up again.
 constexpr Duration kDownMemberSealTimeout = 250ms;
+// A node logs a pg for which a request has waited this long, but only one in each interval.
+constexpr Duration kSlowPeeringThreshold = 3s;
+constexpr Duration kPeeringWarningInterval = 1s;
 
 // A node may be down and yet answer, as one with a stalled disk does, since a seal needs no write.
 // Such a member is asked only if the pg is otherwise blocked, and if its reply alone is a quorum.
@@ -65,8 +71,33 @@ bool Peering::is_pg_lost() const {
 }
 
 void Peering::set_urgent(bool is_urgent) {
-  if (is_urgent && !is_urgent_) delay_timer_.start(0s, delay_end_.get_callback());
-  is_urgent_ = is_urgent;
+  if (!is_urgent) return urgency_.reset();
+  if (urgency_) return;
+  urgency_ = std::make_unique<Urgency>(context_.scheduler);
+  start_step(step_);
+  schedule_warning();
+  delay_timer_.start(0s, delay_end_.get_callback());
+}
+
+void Peering::start_step(Step step, std::optional<NodeId> peer) {
+  step_ = step;
+  if (urgency_) urgency_->trace.start_step(step, context_.scheduler.get_time(), peer);
+}
+
+void Peering::schedule_warning() {
+  urgency_->timer.start(kSlowPeeringThreshold, [this] {
+    schedule_warning();
+    const std::vector<Member>& members = membership_.get_members();
+    if (members.empty() || members.front() != context_.self) return;
+    RECKON_COUNT_EVENT("pg_slow_peering");
+    const MonotonicTime now = context_.scheduler.get_time();
+    if (now < context_.next_peering_warning_time) return;
+    context_.next_peering_warning_time = now + kPeeringWarningInterval;
+    spdlog::warn("slow peering: pg={} epoch={} members={} concurrent_attempts={} {}", get_pg(),
+                 context_.map->get_epoch(),
+                 fmt::join(std::views::transform(members, &Member::node_id), ","),
+                 context_.urgent_window.get_in_flight_count(), urgency_->trace.format_steps(now));
+  });
 }
 
 Task<void> Peering::run_attempts() {
@@ -80,7 +111,10 @@ Task<void> Peering::run_attempts() {
       result = co_await run_attempt(/*lacks_space=*/true);
     if (result) co_return;
     RECKON_COUNT_EVENT("pg_peering_attempt_failed");
+    has_failed_ = true;
     spdlog::debug("pg {}: peering attempt failed: {}", get_pg(), result.error().message);
+    if (urgency_) urgency_->trace.record_failure(result.error());
+    start_step(Step::Backoff);
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
   }
 }
@@ -88,7 +122,7 @@ Task<void> Peering::run_attempts() {
 Task<Result<void>> Peering::run_attempt(bool lacks_space) {
   // Only commit_activation() may start an activation, even if an earlier attempt wins late.
   membership_.seal_through({context_.map->get_epoch(), attempt_count_});
-  // A retained member knows the recorded members, but not the current purge floor.
+  // A retained member knows the recorded members, and usually the current purge floor.
   const bool knows_members = membership_.is_retained();
   Admission admission;
   if (!knows_members) {
@@ -109,7 +143,13 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
   link_scope.spawn(release_admission_at_broken_link(admission));
   TaskScope seal_scope;
   auto seals = start_task(seal_scope, seal_members(known_record));
-  if (is_delayed || knows_members) RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
+  // The swap refuses an outdated record, so an urgent first attempt spares the leader the read.
+  const bool trusts_record = knows_members && urgency_ && !has_failed_;
+  if (trusts_record) {
+    connect_to_members();
+  } else if (is_delayed || knows_members) {
+    RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
+  }
   const PgRecord record = membership_.get_replica().get_record();
   if (!have_equal_swap_conditions(known_record, record)) {
     RECKON_COUNT_EVENT("pg_seals_repeated");
@@ -118,6 +158,7 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
   }
   // A wait for members that are down must not delay the other pgs.
   if (!has_up_seal_quorum(*context_.map, record.writable)) admission.permit.release();
+  start_step(Step::Seal);
   Result<std::vector<SealReply>> seal_replies = co_await seals;
   RECKON_CO_RETURN_IF_ERROR(seal_replies);
   const uint32_t replica_count = get_replica_count(*context_.map, get_pg());
@@ -141,14 +182,17 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
       admission);
 }
 
-Task<Result<void>> Peering::refresh_record() {
-  // The handshakes with new members then overlap the read.
-  if (is_urgent_) {
-    Transport& transport = context_.messenger.get_transport();
-    for (const Member& member : std::span(membership_.get_members()).subspan(1)) {
-      transport.connect(context_.get_destination(member.node_id), Channel::Data);
-    }
+// The handshakes with new members then overlap the steps before the stage.
+void Peering::connect_to_members() {
+  Transport& transport = context_.messenger.get_transport();
+  for (const Member& member : std::span(membership_.get_members()).subspan(1)) {
+    transport.connect(context_.get_destination(member.node_id), Channel::Data);
   }
+}
+
+Task<Result<void>> Peering::refresh_record() {
+  if (urgency_) connect_to_members();
+  start_step(Step::Record);
   const Result<PgRecord> record = co_await context_.services.read_pg_record({get_pg()});
   RECKON_CO_RETURN_IF_ERROR(record);
   has_read_record_ = true;
@@ -160,7 +204,7 @@ Task<Result<void>> Peering::refresh_record() {
 bool Peering::can_delay_attempt() const {
   const PgRecord& record = membership_.get_replica().get_record();
   const std::vector<Member>& members = membership_.get_members();
-  if (is_urgent_ || record.read_only || members.size() != record.writable.members.size()) {
+  if (urgency_ || record.read_only || members.size() != record.writable.members.size()) {
     return false;
   }
   const size_t remaining_count = std::ranges::count_if(members, [&](const Member& member) {
@@ -171,6 +215,7 @@ bool Peering::can_delay_attempt() const {
 
 Task<void> Peering::wait_for_pacer() {
   RECKON_COUNT_EVENT("pg_peering_delayed");
+  start_step(Step::Pacer);
   delay_end_ = {};
   delay_timer_.start(context_.peering_pacer.reserve_delay(context_.map->get_nodes().size()),
                      delay_end_.get_callback());
@@ -179,8 +224,9 @@ Task<void> Peering::wait_for_pacer() {
 
 Task<void> Peering::wait_for_admission(Admission& admission, bool has_priority) {
   while (!admission.permit.is_granted()) {
+    start_step(Step::Window);
     admission.permit.release();
-    admission.window = is_urgent_ ? &context_.urgent_window : &context_.background_window;
+    admission.window = urgency_ ? &context_.urgent_window : &context_.background_window;
     delay_end_ =
         admission.permit.acquire(*admission.window, context_.scheduler.get_time(), has_priority);
     co_await delay_end_;
@@ -199,7 +245,7 @@ Task<void> Peering::release_admission_at_broken_link(Admission& admission) {
   };
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.optional_seal_timeout);
-    if (is_urgent_ && admission.permit.is_granted() &&
+    if (urgency_ && admission.permit.is_granted() &&
         context_.messenger.get_timeout_extension() <= CallRouter::kStallCheckDelay &&
         std::ranges::any_of(membership_.get_members(), is_stalled)) {
       RECKON_COUNT_EVENT("pg_peering_left_window");
@@ -254,7 +300,7 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(PgRecord record) {
     }
   };
   timer.start(context_.options.optional_seal_timeout, [&] {
-    if (is_urgent_ && !has_quorum()) ping_new_members(node_ids);
+    if (urgency_ && !has_quorum()) ping_new_members(node_ids);
     check_completion();
   });
   TaskScope scope;
@@ -355,6 +401,7 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(
 
   std::vector<RangeSet> member_ranges;
   for (size_t index = 0; index < members.size(); ++index) {
+    start_step(Step::Stage, members[index].node_id);
     Result<StageReply> reply = co_await calls[index];
     for (Backoff backoff(kInitialRetryDelay, kMaxRetryDelay); is_unanswered(reply);) {
       // A silent member must not delay the pgs that it is not in.
@@ -375,8 +422,10 @@ Task<Result<void>> Peering::commit_activation(const ActivatePgRequest& request,
                                               Admission& admission) {
   // An attempt that has left the window has already waited for its turn, and is almost done (P9).
   co_await wait_for_admission(admission, /*has_priority=*/true);
+  start_step(Step::Swap);
   Result<PgRecord> record = co_await context_.services.activate_pg(request);
   for (Backoff backoff(kInitialRetryDelay, kMaxRetryDelay); !record;) {
+    if (urgency_) urgency_->trace.record_failure(record.error());
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
     record = co_await context_.services.activate_pg(request);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pg/peering/membership.h"
+#include "pg/peering/peering_trace.h"
 
 namespace reckon {
 
@@ -15,7 +16,8 @@ class Peering {
   void start_attempts();
   void stop_attempts() {
     tasks_.cancel_all();
-    has_read_record_ = false;
+    has_read_record_ = has_failed_ = false;
+    start_step(Step::Map);
   }
 
   // Returns whether the attempts have read the record, and all members of its activation are lost.
@@ -24,11 +26,13 @@ class Peering {
   // Urgent attempts wait neither for the PeeringPacer nor behind attempts that are not urgent. The
   // setting outlasts stop_attempts().
   void set_urgent(bool is_urgent);
-  bool is_urgent() const { return is_urgent_; }
+  bool is_urgent() const { return urgency_ != nullptr; }
   // Returns whether the other members may be serving the pg's reads, so that no attempt is urgent.
-  bool may_delay_attempt() const { return has_read_record_ ? can_delay_attempt() : !is_urgent_; }
+  bool may_delay_attempt() const { return has_read_record_ ? can_delay_attempt() : !is_urgent(); }
 
  private:
+  using Step = PeeringTrace::Step;
+
   // An attempt's share of a window of the PgContext.
   struct Admission {
     SendPermit permit;
@@ -36,9 +40,21 @@ class Peering {
     MonotonicTime grant_time;
   };
 
+  // Exists while the peering is urgent.
+  struct Urgency {
+    explicit Urgency(Scheduler& scheduler) : trace(scheduler.get_time()), timer(scheduler) {}
+
+    PeeringTrace trace;
+    Timer timer;
+  };
+
+  void start_step(Step step, std::optional<NodeId> peer = std::nullopt);
+  // Logs the trace periodically, if this node is the primary.
+  void schedule_warning();
   Task<void> run_attempts();
   // With `lacks_space`, the activation is read-only.
   Task<Result<void>> run_attempt(bool lacks_space);
+  void connect_to_members();
   Task<Result<void>> refresh_record();
   bool can_delay_attempt() const;
   Task<void> wait_for_pacer();
@@ -69,9 +85,12 @@ class Peering {
   PgContext& context_;
   Membership& membership_;
   uint64_t attempt_count_ = 0;
-  bool is_urgent_ = false;
+  std::unique_ptr<Urgency> urgency_;
+  Step step_ = Step::Map;
   // Since start_attempts(). Until then, a later activation than the known one may exist.
   bool has_read_record_ = false;
+  // An attempt has failed since start_attempts().
+  bool has_failed_ = false;
   // Ends the latest wait for the pacer or the background window.
   Future<> delay_end_;
   Timer delay_timer_{context_.scheduler};

@@ -305,7 +305,15 @@ void Recovery::apply_record(const Result<PgRecord>& record) {
   if (record->get_latest_activation().id > context_.activation.id) {
     return context_.seal_activation();
   }
+  const bool has_floor_risen = record->purge_floor > context_.replica.get_record().purge_floor;
   context_.replica.apply_record(*record);
+  if (!has_floor_risen) return;
+  // Any member may be the next primary, whose first attempt fails with an outdated floor.
+  for (const Member& member : context_.activation.members) {
+    if (member == node_.self) continue;
+    node_.messenger.send_notice(node_.get_destination(member.node_id),
+                                RecordNotice{context_.get_pg(), *record});
+  }
 }
 
 }  // namespace reckon

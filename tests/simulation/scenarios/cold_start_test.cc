@@ -62,6 +62,7 @@ class ColdStart : public Scenario {
     wait_for_comparison_report();
     FrameHold& heartbeat_replies = holds.hold_replies<HeartbeatRequest>();
     holds.hold_replies<WatchMapRequest>();
+    FrameHold& notices = holds.hold_messages<RecordNotice>();
     // The held updates stay lost, because a second update would get the new floor witnessed.
     last_update.stop_holding();
     if (keeps_holder_update) {
@@ -75,6 +76,7 @@ class ColdStart : public Scenario {
     a.crash(CrashMode::PowerLoss);
     restart_followers();
     heartbeat_replies.stop_holding();
+    notices.stop_holding();
   }
 
   // Exceeds the fault model: a second monitor disk is lost, and no witness is heard.
