@@ -188,7 +188,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [abandoned-requests](abandoned-requests.md) | Commit on the version read before the connection was checked | An abandoned write cannot replace a later one |
 | [private-objects](private-objects.md) | Store a part's privacy in its manifest | A multipart copy of a private object stays private |
 | [slow-downloads](slow-downloads.md) | A download's memory follows its client's rate | 10,000 slow downloads fit in the default limit |
-| [s3-cpu-cost](s3-cpu-cost.md) | MD5 in vector lanes, and bodies received in place | 0.61 times the CPU time for a put, and 0.71 for a get |
+| [s3-cpu-cost](s3-cpu-cost.md) | MD5 in vector lanes, and bodies received in place | 0.66 times the CPU time for a put, and 0.76 for a get |
 | [s3-bucket-policies](s3-bucket-policies.md) | A policy is a set of grants to anybody | Anonymous downloads without listing, and by prefix |
 
 ## Code and formats

@@ -18,7 +18,7 @@ A put of 667 kB cost the gateway 5 to 8 times its counted limit. Profiles on a b
 | A body of known size is received in its piece | 5 reads instead of 21, and one copy less. The last byte still passes through the parser's buffer, because that read tells the write ordering whether a request follows. |
 | The cache takes up to half of the memory limit, and shrinks for transfers | Fewer gets reach a node. This is the whole gain for gets, and depends on the working set. |
 
-## Result
+## First result
 
 `python3 -m benchmarks.gateway.compare --systems minio reckon --loads get-667k put-667k --duration 3` on an idle 32-vCPU Zen 3 guest, which has AVX2. It uses 64 connections
 over HTTP, and gets 2,000 cached objects with Zipf 0.8. Three runs alternated with release 0.4. The program was commit 3c9436d0 before its last rebase. Steal was at most 71 us for each operation.
@@ -36,6 +36,41 @@ The disk limits the puts, so their rate has not changed. An earlier series, at c
 - On tmpfs, MinIO made 2,456, 3,455 and 3,795 puts a second, Reckon 1,547, 2,073 and 2,348, and release 0.4 687, 1,938 and 2,299. MinIO is one process there, and sends no replica over TCP.
 
 A put still makes three passes over its bytes besides the MD5: the read, the cipher and the send.
+
+## Current result
+
+The same command on the same kind of guest, in three runs that alternated with release 0.4 and MinIO. The program was commit 823659dc, with a switch for each change below. Steal was at most 29 us for each operation.
+
+| Measure | MinIO | Release 0.4 | Now | Required |
+|---|---|---|---|---|
+| Gateway CPU for a put, us | | 2,504, 2,388, 2,388 | 1,579, 1,650, 1,584 | 0.5 times; missed at 0.66 |
+| Gateway CPU for a get, us | | 727, 700, 721 | 555, 524, 546 | 0.6 times; missed at 0.76 |
+| Puts/s, one disk | 498, 238, 429 | 234, 498, 454 | 443, 493, 499 | Twice MinIO's; missed at 1.15 |
+| Gets/s | 12,164, 11,742, 11,098 | 17,157, 17,167, 16,942 | 25,253, 25,465, 25,149 | Twice MinIO's; 2.15 |
+
+This time the puts of every system stayed below 500 a second, which is the rate of [a throttled disk](huge-page-buffers.md#what-limits-a-put). On tmpfs, Reckon made 2,214 to 3,002 with the same CPU time for each, so the rate is not what makes them expensive.
+
+Commit 6202b751 had four further changes. Each was switched off alone, with the cluster on tmpfs. The first row ran under `perf record`, so a gain of a few percent may be hidden.
+
+| Variant | Get, us | Put, us | Decision |
+|---|---|---|---|
+| All four | 517, 516, 520 | 1,581, 1,704, 1,656 | |
+| The head in a packet of its own, without `MSG_MORE` | 522, 527, 550 | | The change is kept: 11 packets instead of 12 |
+| The loop may poll during a large body | 508, 505, 518 | 1,471, 1,491, 1,594 | Removed. The guess that polling inflates the figure on an idle machine was wrong. |
+| A cache hit wakes its own loop | 505, 508, 526 | | Removed |
+| Uploads in ordinary pages, not in a `BufferPool` | | 1,574, 1,551, 1,509 | Removed |
+| MD5 batches wait for 25 ms, not 10 | | 1,517, 1,507, 1,665 | No gain |
+| `gateway.thread_count` 4, not 16 | | 1,334, 1,363, 1,410 | See below |
+
+## What stands in the way
+
+| Load | Share of the gateway's samples |
+|---|---|
+| Get | 35 to 37% is the kernel's copy from the cache into the socket, at 3.6 GB/s for each thread. 9 to 10% is `_raw_spin_unlock_irqrestore`, where wakeups show in a guest. No other function has 3%. |
+| Put | 12 to 13% is the cipher, 10 to 12% MD5, 14 to 17% the two socket copies, 5 to 6% `memmove`, and 12 to 13% context switches and wakeups. |
+
+A get can reach 0.6 only without that copy. For puts, 4 threads take about 12% less time than 16 (against the rows without `perf`), which would still be 0.57. Packing the load onto fewer threads
+needs connections to move between loops, and the write ordering depends on each loop's record of arrival times. It was not built.
 
 ## Not built
 

@@ -83,8 +83,6 @@ class ClientSocket {
   // if more input has followed, because the kernel keeps only the latest time.
   std::optional<MonotonicTime> find_delayed_arrival_time() const;
 
-  // Call for each large piece of a body; see SpinPolicy::record_large_frame().
-  void record_large_piece() { loop_.record_large_frame(); }
   void restart_timeout();
   // Returns for how long, in total, calls have waited for the client.
   Duration get_total_wait_time() const { return total_wait_time_; }

@@ -114,11 +114,8 @@ struct HttpConnection::Parser {
   std::optional<http::request_parser<InPlaceBody>> request;
 };
 
-HttpConnection::HttpConnection(ClientSocket& socket, uint64_t id, BufferPool* buffer_pool)
-    : socket_(socket),
-      id_(id),
-      buffer_pool_(buffer_pool),
-      parser_(std::make_unique_for_overwrite<Parser>()) {}
+HttpConnection::HttpConnection(ClientSocket& socket, uint64_t id)
+    : socket_(socket), id_(id), parser_(std::make_unique_for_overwrite<Parser>()) {}
 
 HttpConnection::~HttpConnection() = default;
 
@@ -256,10 +253,7 @@ Task<HttpResult<Bytes>> HttpConnection::read_piece() {
 
   const size_t capacity =
       std::min(parser.content_length_remaining().value_or(piece_size_), piece_size_);
-  if (capacity >= kMinBulkSize) socket_.record_large_piece();
-  const std::shared_ptr<char[]> buffer = buffer_pool_ != nullptr && capacity >= kMinBulkSize
-                                             ? buffer_pool_->allocate_buffer(capacity)
-                                             : std::make_shared_for_overwrite<char[]>(capacity);
+  const auto buffer = std::make_shared_for_overwrite<char[]>(capacity);
   auto& free_space = parser.get().body();
   free_space = {buffer.get(), capacity};
   while (!free_space.empty() && !parser.is_done()) {
@@ -360,7 +354,6 @@ Task<std::optional<size_t>> HttpConnection::write_piece(Bytes piece, ByteSource&
 Task<bool> HttpConnection::write_data(std::string_view data,
                                       const ClientSocket::StallHandler* handler,
                                       bool is_continued) {
-  if (data.size() >= kMinBulkSize) socket_.record_large_piece();
   ClientSocket::Output output = socket_.create_output(handler);
   output.is_continued = is_continued;
   Result<void> result;

@@ -2,7 +2,6 @@
 
 #include "http/client_socket.h"
 #include "http/http_message.h"
-#include "runtime/buffer_pool.h"
 
 namespace reckon {
 
@@ -10,9 +9,8 @@ namespace reckon {
 // ByteSource it supplies the body of the current request.
 class HttpConnection final : public ByteSource {
  public:
-  // See HttpRequest::connection_id. Large pieces of a request's body come from `buffer_pool`, if
-  // that is not null.
-  explicit HttpConnection(ClientSocket& socket, uint64_t id = 0, BufferPool* buffer_pool = nullptr);
+  // See HttpRequest::connection_id.
+  explicit HttpConnection(ClientSocket& socket, uint64_t id = 0);
   ~HttpConnection() override;
 
   // Returns false if the connection ends, times out or cannot be reused before another request
@@ -67,7 +65,6 @@ class HttpConnection final : public ByteSource {
 
   ClientSocket& socket_;
   const uint64_t id_;
-  BufferPool* const buffer_pool_;
   std::unique_ptr<Parser> parser_;
   uint64_t body_bytes_ = 0;
   uint64_t piece_size_ = 0;

@@ -8,14 +8,6 @@ constexpr uint64_t kMinCachedSize = 64 * kKiB;
 
 }  // namespace
 
-SharedObjectPointer TransferCache::find_object(const std::string& name) {
-  const std::lock_guard lock(mutex_);
-  const auto found = entry_index_.find(name);
-  if (found == entry_index_.end()) return nullptr;
-  entries_.splice(entries_.end(), entries_, found->second);
-  return found->second->second;
-}
-
 bool TransferCache::join_transfer(const std::string& name, const SharedObjectPointer& stale_object,
                                   Callback<SharedObjectPointer> on_done) {
   std::unique_lock lock(mutex_);

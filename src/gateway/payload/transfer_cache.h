@@ -30,8 +30,6 @@ class TransferCache {
  public:
   explicit TransferCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  // Returns null unless `name` is cached.
-  SharedObjectPointer find_object(const std::string& name);
   // If `name` is cached or in transfer, returns true and passes the result to `on_done`, on any
   // thread. Otherwise, or if the cached object is `stale_object`, returns false, and the caller
   // must call finish_transfer().

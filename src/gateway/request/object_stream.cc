@@ -111,12 +111,7 @@ Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const O
   SharedObjectPointer object;
   for (int join_count = 0; join_count < kMaxJoinCount; ++join_count) {
     const Future<SharedObjectPointer> transfer;
-    // A hit needs no wakeup of the loop.
-    if (SharedObjectPointer cached = services.shared.transfers.find_object(name);
-        cached && cached != object) {
-      transfer.get_callback()(std::move(cached));
-    } else if (!services.shared.transfers.join_transfer(name, object,
-                                                        services.bind_to_loop(transfer))) {
+    if (!services.shared.transfers.join_transfer(name, object, services.bind_to_loop(transfer))) {
       co_return co_await run_transfer(request, path, name);
     }
     // The transfer began before this request, so it may have missed an acknowledged write.

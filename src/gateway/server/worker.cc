@@ -131,7 +131,7 @@ Task<void> Worker::serve_connection(FileDescriptor descriptor, uint64_t id, Addr
   ClientSocket socket(loop_, std::move(descriptor), certificates_.get_context().get(),
                       services_.shared.options.client_timeout, &poll_clock_);
   poll_clock_.start_sampling();
-  HttpConnection connection(socket, id, &body_buffers_);
+  HttpConnection connection(socket, id);
   const auto state =
       connections_.insert(connections_.end(), {&socket, loop_.get_time(), {peer_address}});
   while (co_await connection.wait_for_request()) {

@@ -57,7 +57,6 @@ class Worker {
   ClientLoop client_;
   EventLoop& loop_ = client_.event_loop;
   PollClock poll_clock_;
-  BufferPool body_buffers_{loop_};
   LeaderConnection leader_;
   Services services_;
   const CertificateSource& certificates_;
