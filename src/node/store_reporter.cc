@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "map/map_update.h"
+#include "pg/context/layout_check.h"
 #include "pg/context/replica.h"
 #include "protocol/replica_messages.h"
 
@@ -23,7 +25,8 @@ RangeSet list_corrupt_versions(Store& store, PgId pg, bool may_block) {
   return versions;
 }
 
-ReplicaSummary summarize_replica(Store& store, PgId pg, bool may_block) {
+// Unless `map` has the pool, the locators may include pending ones of the pg's sibling.
+ReplicaSummary summarize_replica(Store& store, PgId pg, const ClusterMap* map, bool may_block) {
   const ReplicaState& state = store.get_replica(pg);
   ReplicaSummary summary{.pg = pg,
                          .activation = state.activation,
@@ -38,6 +41,8 @@ ReplicaSummary summarize_replica(Store& store, PgId pg, bool may_block) {
   // After a restart, the last locators that have committed may still be pending here.
   for (const LogEntry& entry : state.pending) {
     if (entry.outcome != MutationOutcome::Applied || !entry.object.info.is_coded()) continue;
+    if (map != nullptr && map->find_pool(pg.pool) && !is_key_in_pg(*map, pg, entry.object.key))
+      continue;
     summary.locator_digest += ShardId::from_locator(entry.object.info).get_digest();
   }
   for (const auto& [id, stage] : state.stages) {
@@ -48,7 +53,7 @@ ReplicaSummary summarize_replica(Store& store, PgId pg, bool may_block) {
 }
 
 std::vector<ReplicaSummary> summarize_replicas(Store& store, std::span<const PgId> pgs,
-                                               bool may_block) {
+                                               const ClusterMap* map, bool may_block) {
   const size_t listed_count = store.get_corrupt_keys().size();
   // The list is bounded, so a long one may omit any pg.
   constexpr size_t kMaxCompleteKeyCount = 1024;
@@ -56,10 +61,16 @@ std::vector<ReplicaSummary> summarize_replicas(Store& store, std::span<const PgI
       store.get_statistics().corrupt_object_count > std::min(listed_count, kMaxCompleteKeyCount);
   std::vector<ReplicaSummary> summaries;
   for (const PgId pg : pgs) {
-    ReplicaSummary& summary = summaries.emplace_back(summarize_replica(store, pg, may_block));
+    ReplicaSummary& summary = summaries.emplace_back(summarize_replica(store, pg, map, may_block));
     if (has_unlisted_keys) summary.corrupt_versions = summary.claims;
   }
   return summaries;
+}
+
+bool has_migrating_locators(Store& store) {
+  return std::ranges::any_of(store.list_pgs(), [&](PgId pg) {
+    return store.is_migrating(pg) && store.get_contents(pg).locator_digest.version_count > 0;
+  });
 }
 
 Task<std::optional<ErasureProfile>> read_profile(ShardStore& shards, PgId set) {
@@ -109,8 +120,8 @@ StoreReporter::StoreReporter(const NodeOptions& options, Scheduler& scheduler, M
       process_nonce_(scheduler.generate_random()) {
   messenger.register_handler<SummarizeReplicasRequest>(
       {Role::Monitor}, [&store](const SummarizeReplicasRequest& request, const auto& responder) {
-        responder.send_reply(
-            {store.get_store_id(), summarize_replicas(store, request.pgs, /*may_block=*/false)});
+        responder.send_reply({store.get_store_id(), summarize_replicas(store, request.pgs, nullptr,
+                                                                       /*may_block=*/false)});
       });
   messenger.register_handler<SummarizeShardSetsRequest>(
       {Role::Monitor}, [this](SummarizeShardSetsRequest request, const auto& responder) {
@@ -182,6 +193,8 @@ Task<Result<void>> StoreReporter::exchange_reports(Address address) {
         co_await messenger_.call(address, report, {options_.leader_timeout, Channel::Control});
     if (!reply) co_return {};
     if (reply->next_index) {
+      // Until then, a child counts its sibling's locators, whose shards would seem lost.
+      while (has_migrating_locators(store_)) co_await sleep_for(scheduler_, 20ms);
       const Future<> sync;
       store_.sync_changes(sync.get_callback());
       co_await sync;
@@ -203,18 +216,14 @@ Result<InventoryPage> StoreReporter::make_page(uint64_t first_index) {
   InventoryPage page{.first_index = first_index,
                      .is_last = first_index + kPageReplicaCount >= pgs.size()};
   const auto later_pgs = std::span(pgs).subspan(std::min(first_index, pgs.size()));
-  page.replicas = summarize_replicas(
-      store_, later_pgs.first(std::min(kPageReplicaCount, later_pgs.size())), /*may_block=*/true);
-  for (ReplicaSummary& summary : page.replicas) {
-    // The count includes a sibling's locators, and a rebuild would take their shards for lost.
-    uint64_t& count = summary.locator_digest.version_count;
-    if (store_.is_migrating(summary.pg)) count = std::min<uint64_t>(count, 1);
-  }
-  if (first_index == 0) {
-    Result<MapUpdate> saved_map = map_file_.load_map();
-    RECKON_RETURN_IF_ERROR(saved_map);
-    page.saved_map = std::move(*saved_map);
-  }
+  Result<MapUpdate> saved_map = map_file_.load_map();
+  RECKON_RETURN_IF_ERROR(saved_map);
+  const Result<MapPointer> map = apply_map_update(nullptr, *saved_map);
+  RECKON_RETURN_IF_ERROR(map);
+  page.replicas =
+      summarize_replicas(store_, later_pgs.first(std::min(kPageReplicaCount, later_pgs.size())),
+                         map->get(), /*may_block=*/true);
+  if (first_index == 0) page.saved_map = std::move(*saved_map);
   return page;
 }
 

@@ -397,24 +397,36 @@ bool has_version_without_intact_copy(std::span<const ReportedReplica> replicas) 
   return !versions.is_empty();
 }
 
-// A former member, or one that is recovering, may still have locators that were deleted since. The
-// latter counts only if no member has the whole history. An ancestor's count only suggests that
-// `pg` has some.
-uint64_t count_locators(PgId pg, std::span<const ReportedReplica> replicas,
-                        const Activation& activation) {
-  std::pair<bool, uint64_t> best;
-  for (const ReportedReplica& replica : replicas) {
-    if (activation.find_member(replica.store_id) == nullptr) continue;
-    const ReplicaSummary& summary = *replica.summary;
+// Returns the summary with the best count of the locators, or null. A former member, or one that is
+// recovering, may still have locators that were deleted since. The latter counts only if no member
+// has the whole history. An ancestor has those of other pgs too.
+const ReplicaSummary* select_locator_summary(std::span<const ReportedReplica> replicas,
+                                             const Activation& activation) {
+  const auto get_rank = [&](const ReplicaSummary& summary) {
     // `locator_digest` omits the staged entries.
     const bool has_whole_history =
         summary.activation == activation.id && summary.has_whole_log(activation.id) &&
         summary.list_intact_ranges().contains(SequenceRange{0, activation.start_after});
-    const uint64_t max_count = summary.pg == pg ? UINT64_MAX : 1;
-    best = std::max(best,
-                    {has_whole_history, std::min(summary.locator_digest.version_count, max_count)});
+    return std::tuple(has_whole_history, summary.pg.get_split_depth(),
+                      summary.locator_digest.version_count);
+  };
+  const ReplicaSummary* best = nullptr;
+  for (const ReportedReplica& replica : replicas) {
+    if (activation.find_member(replica.store_id) == nullptr) continue;
+    if (best == nullptr || get_rank(*replica.summary) > get_rank(*best)) best = replica.summary;
   }
-  return best.second;
+  return best;
+}
+
+// Returns the sets that may have shards of `pg`, which is in `pool` or has split.
+std::vector<ReportedShardSet> collect_overlapping_sets(const PoolInfo& pool, PgId pg,
+                                                       const ShardSetsByPg& sets_by_pg) {
+  std::vector<ReportedShardSet> sets = collect_reports(sets_by_pg, pg);
+  if (has_pg(pool, pg)) return sets;
+  for (const auto& [other_pg, other_sets] : sets_by_pg) {
+    if (pg.is_ancestor_of(other_pg)) std::ranges::copy(other_sets, std::back_inserter(sets));
+  }
+  return sets;
 }
 
 // Requires the rebuilt pg records. Adds the pgs whose shards were on lost nodes to `summary`.
@@ -426,12 +438,14 @@ void rebuild_slot_tables(ReplicatedState& state, RebuildSummary& summary, const 
     if (!pool.coding) continue;
     const SlotPlacer placer(map, pool.failure_domain, pool.coding->profile);
     for (const PgId pg : list_pg_ids(pool)) {
-      const std::vector<ReportedShardSet> sets = collect_reports(sets_by_pg, pg);
-      state.set_slot_table(pg, rebuild_slot_table(map, pool, sets, placer.compute_targets(pg)));
-      const Activation& activation = state.get_pg_records().find_record(pg)->writable;
-      if (!survey.get_lost_node_ids().empty() && pool.phase != PoolPhase::Fencing &&
-          lacks_shards(pool.coding->profile, sets,
-                       count_locators(pg, collect_reports(replicas_by_pg, pg), activation))) {
+      state.set_slot_table(pg, rebuild_slot_table(map, pool, collect_reports(sets_by_pg, pg),
+                                                  placer.compute_targets(pg)));
+      if (survey.get_lost_node_ids().empty() || pool.phase == PoolPhase::Fencing) continue;
+      const ReplicaSummary* const source = select_locator_summary(
+          collect_reports(replicas_by_pg, pg), state.get_pg_records().find_record(pg)->writable);
+      if (source != nullptr &&
+          lacks_shards(pool.coding->profile, collect_overlapping_sets(pool, source->pg, sets_by_pg),
+                       source->locator_digest.version_count)) {
         incomplete_pgs.insert(pg);
       }
     }

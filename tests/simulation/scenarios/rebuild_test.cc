@@ -134,6 +134,59 @@ TEST_F(Rebuild, KeepsWritesOfAnActivationThatTheSurvivorNeverSaw) {
   EXPECT_EQ(read_value(primary, "deleted"), "not_found");
 }
 
+class RebuildAfterSplit : public Rebuild {
+ protected:
+  RebuildAfterSplit() {
+    for (const ObjectName& name : list_names("default")) {
+      EXPECT_TRUE(cluster.wait_for(cluster.get_history().put_object(client, name)));
+    }
+  }
+
+  PoolInfo get_pool() { return *cluster.get_latest_map()->find_pool(pg.pool); }
+
+  void rebuild_and_read_objects() {
+    destroy_majority();
+    restart_running_nodes();
+    const Result<RebuildSummary> result = run_rebuild();
+    ASSERT_TRUE(result) << result.error().message;
+    start_monitors();
+    wait_for_convergence();
+    for (const ObjectName& name : list_names("default")) {
+      EXPECT_TRUE(cluster.wait_for(cluster.get_history().get_object(client, name))) << name.key;
+    }
+  }
+
+  SimulatedClient& client = cluster.add_client();
+};
+
+TEST_F(RebuildAfterSplit, AdoptsSplitsThatOnlyTheStoresShow) {
+  ASSERT_TRUE(
+      cluster.wait_for(cluster.call_admin(UpdatePoolRequest{.pool = pg.pool, .pg_count = 4})));
+  wait_until([&] { return get_pg_count(get_pool()) == 4; });
+  cluster.run_for(10s);
+  stop_monitors();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.crash();
+    restart_without_saved_map(node);
+  }
+  rebuild_and_read_objects();
+  EXPECT_EQ(get_pg_count(get_pool()), 4);
+}
+
+TEST_F(RebuildAfterSplit, GivesTheChildrenTheStoresOfAParentThatNoneHasSplit) {
+  TaskScope scope;
+  const auto reply =
+      start_task(scope, cluster.call_admin(UpdatePoolRequest{.pool = pg.pool, .pg_count = 2}));
+  wait_until([&] { return get_pool().is_splitting(); });
+  for (SimulatedNode& node : Nodes{a, b, c}) node.crash();
+  wait_until([&] { return get_pg_count(get_pool()) == 2; });
+  cluster.run_for(1s);
+  stop_monitors();
+  for (SimulatedNode& node : Nodes{a, b, c}) node.start();
+  rebuild_and_read_objects();
+  EXPECT_EQ(get_pg_count(get_pool()), 2);
+}
+
 TEST_F(Rebuild, KeepsPoolsAndNodesThatTheSurvivorNeverSaw) {
   const SimulatedNode& added = cluster.add_node();
   SimulatedClient& client = cluster.add_client();
