@@ -1,5 +1,6 @@
 // list and delete, the commands that can act on every key with a prefix.
 
+#include <deque>
 #include <future>
 #include <nlohmann/json.hpp>
 
@@ -102,48 +103,79 @@ Result<void> run_list(const ListArguments& arguments) {
   return {};
 }
 
-Result<void> delete_page(Client& client, const std::string& pool, const ListPage& page,
-                         Duration timeout, DeletionTotals& totals) {
-  std::vector<std::future<Result<Version>>> deletions;
-  for (const auto& [key, stat] : page.objects) {
-    const auto promise = std::make_shared<std::promise<Result<Version>>>();
-    deletions.push_back(promise->get_future());
-    client.remove_async(pool, key, {stat.version, timeout}, [promise](Result<Version> result) {
-      promise->set_value(std::move(result));
-    });
-  }
-  Result<void> status;
-  for (size_t index = 0; index < deletions.size(); ++index) {
-    const Result<Version> result = deletions[index].get();
-    if (result) {
-      ++totals.object_count;
-      totals.size_bytes += page.objects[index].stat.size_bytes;
-    } else if (result.error().code == ErrorCode::ConditionFailed ||
-               result.error().code == ErrorCode::NotFound) {
-      ++totals.skipped_count;
-    } else {
-      status = forward_error(result);
+// Keeps deletions in flight while the next page is listed.
+class DeletionPipeline {
+ public:
+  DeletionPipeline(Client& client, std::string pool, Duration timeout, DeletionTotals& totals)
+      : client_(client), pool_(std::move(pool)), timeout_(timeout), totals_(totals) {}
+
+  // Returns the error of any earlier deletion that has failed, and then starts no further one.
+  Result<void> start_deletions(const ListPage& page) {
+    for (const auto& [key, stat] : page.objects) {
+      RECKON_RETURN_IF_ERROR(wait_for_deletions(kMaxPendingCount - 1));
+      const auto promise = std::make_shared<std::promise<Result<Version>>>();
+      deletions_.push_back({promise->get_future(), stat.size_bytes});
+      client_.remove_async(pool_, key, {stat.version, timeout_}, [promise](Result<Version> result) {
+        promise->set_value(std::move(result));
+      });
     }
+    return {};
   }
-  return status;
-}
+
+  // Counts the oldest deletions until at most `max_pending_count` remain.
+  Result<void> wait_for_deletions(size_t max_pending_count) {
+    for (; deletions_.size() > max_pending_count; deletions_.pop_front()) {
+      const Result<Version> result = deletions_.front().result.get();
+      if (result) {
+        ++totals_.object_count;
+        totals_.size_bytes += deletions_.front().size_bytes;
+      } else if (result.error().code == ErrorCode::ConditionFailed ||
+                 result.error().code == ErrorCode::NotFound) {
+        ++totals_.skipped_count;
+      } else {
+        status_ = forward_error(result);
+      }
+    }
+    return status_;
+  }
+
+ private:
+  // Two pages. Each deletion's timeout includes its wait behind the others.
+  static constexpr size_t kMaxPendingCount = 2000;
+
+  struct Deletion {
+    std::future<Result<Version>> result;
+    uint64_t size_bytes = 0;
+  };
+
+  Client& client_;
+  std::string pool_;
+  Duration timeout_;
+  DeletionTotals& totals_;
+  std::deque<Deletion> deletions_;
+  Result<void> status_;
+};
 
 Result<void> delete_prefix(Client& client, const ObjectArgument& prefix,
                            const PrefixDeleteArguments& arguments) {
   const Duration timeout = arguments.connection.timeout;
   DeletionTotals totals;
+  DeletionPipeline pipeline(client, prefix.pool, timeout, totals);
   ProgressLine progress;
   const auto handle_page = [&](const ListPage& page) {
     if (!arguments.is_dry_run) {
       progress.show_text(fmt::format("{} objects deleted", totals.object_count));
-      return delete_page(client, prefix.pool, page, timeout, totals);
+      return pipeline.start_deletions(page);
     }
     totals.object_count += page.objects.size();
     for (const ListedObject& object : page.objects) totals.size_bytes += object.stat.size_bytes;
     return arguments.prints_json ? Result<void>() : print_page(page);
   };
-  const auto visited = visit_pages(client, prefix.pool, {.prefix = prefix.key, .timeout = timeout},
-                                   UINT64_MAX, handle_page);
+  auto visited = visit_pages(client, prefix.pool, {.prefix = prefix.key, .timeout = timeout},
+                             UINT64_MAX, handle_page);
+  if (const Result<void> deleted = pipeline.wait_for_deletions(0); !deleted) {
+    visited = forward_error(deleted);
+  }
   progress.erase_line();
   if (!visited && !arguments.is_dry_run && totals.object_count > 0) {
     return make_error(visited.error().code,
