@@ -1,0 +1,45 @@
+# Splitting a pg in the store
+
+## Problem
+
+[The split protocol](pg-split.md) needs one atomic change that gives both children their parent's state, and they must serve at
+once. A pg has about 150,000 rows in each of two tables. Its digests and usage totals cannot be divided without visiting every row,
+and a digest that a scan has produced cannot prove that a scan was complete ([verified-scans.md](verified-scans.md)).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Rewrite the rows inside the split | Holds the loop for seconds per pg, and makes replay that slow too |
+| Children share the parent's generation for ever | The children reuse sequence numbers, so each needs its own generation anyway. Every lookup and sequence scan would follow a chain that grows with each doubling, and a dropped child's rows could only be found by a filter. |
+| Digests by hash slice, so that a split divides them | Multiplies the checkpoint by the slice count, and supports only that many children |
+| **The parent's generation becomes a source, whose rows move in the background** | Chosen |
+
+## Design
+
+- **A source row's pg follows from its key hash,** by one bit for each split. `SplitTable` lists the sources of each pg. A second split
+  passes that list to both children, and a drop discards it. So a store can do several doublings at once, and nothing waits for a
+  migration, where the design had the second split wait for the first.
+- **No row enters a source.** Overwriting, relocating or moving a row subtracts it from the source's digests and adds it to the child's.
+  A range of the source that is not zero after its scan is damage, and starts the rebuild. The rebuild keeps generations and sources.
+- **The migration is not logged.** It changes no visible state, so a checkpoint may capture it at any point, as it does a purge.
+- **Newest rows move first, as recovery copies them.** A sequence scan waits in the store only for the rows that it needs, which then move
+  before all others. The bound comes from the source's digests and not from a cursor, so a skipped row can never be claimed.
+- **`get_contents()` estimates** by the child's share of the hash range. Its digests include the whole source, so a caller that ignores
+  `is_estimate` can see a false difference, but no false agreement.
+- **The store itself ignores a sibling's entry.** A new member of a child never had the parent, but gets the parent's tail in its first stage.
+  `AddStage` therefore has the pool's pg count.
+- **Old records keep their ids.** Compaction, the scrub and the rebuild resolve them by the key hash. A copy gets the child's id: in a
+  full store it goes to the log, where its replay would create the parent again.
+- **Only the child with the key decides an undecided entry** in `node extract`, and only its own and its ancestors' records restore a lost row.
+  Its sibling may have committed an entry that it discarded.
+- Shard sets use the same table. Their listings and digests wait for the whole set.
+
+A step moves 128 rows, and then pauses for three times its duration, or as long while a scan waits. Without a waiter, it also
+pauses while a checkpoint is behind. It continues in a full store, which could not be drained otherwise.
+
+## Costs
+
+- A get in a migrating pg probes the location table once more for each source.
+- While a store has any source, compaction looks up the row of each dead record, as it does after a drop.
+- The rows of a child that was dropped during the migration count in the store's object count until they are erased.
