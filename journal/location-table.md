@@ -55,4 +55,21 @@ rows in memory, and listings and large objects still read the index.
   full of the table's rows (193), and the rest is mostly the replayed changes and request rows. With 8 and 11.9 million objects, the heap was 585 and 634 MiB
   after the load, and 548 and 585 once jemalloc had released its freed pages. Each is one run, and nothing was changed.
 - Inserting an entry was a cache miss, and 2% of a saturated put. A prefetch before the row's lookup leaves about 1.3%.
-- The largest measured node has 26 million objects, because one node loads only 48,000 a second.
+- At 47 million objects, the load ran at 40,200 puts a second against 44,200 for 405c2df, side by side on one disk. The restart misses its goal of 3 s, and one of
+  three runs the required 5 s. The resident size grows by 32 bytes for each object after a restart, and by 26 under load, both with the filling of the block cache.
+
+## At 26 million objects
+
+The first comparison, by the method of performance.md:
+
+| Measure | 405c2df, 26.3 million | 4790ed5b, 26.3 million | 4790ed5b, 1.5 million |
+|---|---|---|---|
+| Uncached get: node CPU, us | 111 (91-135) | 16 (16-19) | |
+| Its disk reads | 1.71 (1.68-1.82) | 0.99 | |
+| Uncached gets per second | 24,000 (23,000-26,000) | 120,000 (96,000-120,000) | |
+| `video` mix, ops/s | | 100,000 (87,000-106,000) | 103,000 (93,000-108,000) |
+| The same, uncached | | 78,000 (71,000-93,000) | 91,000 (88,000-107,000) |
+| Resident MiB after that mix | | 1,112 (1,057-1,133) | 418 (397-431) |
+| Restart after SIGKILL with a cold page cache, s | 6.1 (5.6-6.9) | 2.7 (2.6-2.9) | |
+| Until the location table is loaded too, s | | 5.0 (4.4-6.0) | |
+| Resident MiB then | 612 (582-629) | 1,273 (1,272-1,328) | |

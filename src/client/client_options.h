@@ -54,7 +54,10 @@ struct ClientCoreOptions {
   ClusterTime::duration stream_upload_lifetime = kStreamUploadLifetime;
   ClusterTime::duration multipart_upload_lifetime = kMultipartUploadLifetime;
 
-  // A listing asks other members after this long. The value doubles each time.
+  // A listing also asks other members for the pgs of its last few requests after this long, which
+  // exceeds PgOptions::max_list_duration.
+  Duration list_hedge_delay = 60ms;
+  // It gives up on a node after this long. The value doubles each time.
   Duration list_timeout = 500ms;
 };
 

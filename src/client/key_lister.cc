@@ -1,6 +1,6 @@
 #include "client/key_lister.h"
 
-#include "client/list_operation.h"
+#include "client/list_round.h"
 #include "client/object_requests.h"
 #include "client/version_floor.h"
 #include "common/event_counter.h"
@@ -19,7 +19,7 @@ constexpr uint32_t kMaxEmptyBatchCount = 2;
 
 // Merges one page from the members of all pgs, in rounds of parallel requests. Each pg is in
 // exactly one cursor until it can no longer contribute to the page.
-class PageBuilder {
+class PageBuilder final : private ListRound::Delegate {
  public:
   PageBuilder(RequestRouter& router, KeyQuery query, const RetrySchedule& schedule, PoolId pool)
       : router_(router),
@@ -37,12 +37,13 @@ class PageBuilder {
       if (schedule_.has_expired()) co_return tl::unexpected(schedule_.make_timeout_error(error_));
       error_.reset();
       follow_splits();
-      for (Request& request : send_requests()) {
-        Result<ListResult> result = co_await request.result;
-        if (result) {
-          merge_result(std::move(request.cursor), std::move(*result));
+      ListRound round(context_.scheduler, *this);
+      start_requests(round);
+      for (ListRound::Call& call : co_await round.wait_for_results(get_hedge_delay())) {
+        if (Result<ListResult>& result = *call.result; result) {
+          merge_result(std::move(call.cursor), std::move(*result));
         } else {
-          retry_cursor(std::move(request.cursor), result.error());
+          retry_cursor(std::move(call.cursor), result.error());
         }
       }
       if (const std::optional<Error> error = find_final_error()) {
@@ -69,19 +70,7 @@ class PageBuilder {
   }
 
  private:
-  // Pgs whose keys below `next_key` have been merged.
-  struct Cursor {
-    std::vector<uint32_t> pg_indexes;
-    std::string next_key;
-    uint32_t failure_count = 0;
-    uint32_t batch_count = 0;
-    uint32_t empty_batch_count = 0;
-  };
-
-  struct Request {
-    Cursor cursor;
-    Future<Result<ListResult>> result;
-  };
+  using Cursor = ListCursor;
 
   // Replaces each pg that the map lacks by those that have its keys, at the same position. After a
   // monitor cold start that may be its parent, whose keys are then merged twice.
@@ -105,13 +94,12 @@ class PageBuilder {
     }
   }
 
-  std::vector<Request> send_requests() {
-    std::vector<Request> requests;
-    ListRequest message = make_round_message();
+  void start_requests(ListRound& round) {
+    message_ = make_round_message();
     // The cursors that are ahead stay ahead.
     if (request_limit_) std::ranges::sort(cursors_, std::greater(), &Cursor::next_key);
     for (Cursor& cursor : std::exchange(cursors_, {})) {
-      if (request_limit_ && requests.size() >= *request_limit_) {
+      if (request_limit_ && round.get_request_count() >= *request_limit_) {
         cursors_.push_back(std::move(cursor));
         continue;
       }
@@ -119,28 +107,51 @@ class PageBuilder {
         Cursor part{std::move(pg_indexes), cursor.next_key, cursor.failure_count,
                     cursor.batch_count, cursor.empty_batch_count};
         if (node) {
-          requests.push_back(send_request(*node, std::move(part), message));
+          round.start_request(*node, std::move(part));
         } else {
           retry_cursor(std::move(part), {ErrorCode::Unavailable, "no storage node is up"});
         }
       }
     }
-    return requests;
   }
 
-  std::map<std::optional<NodeId>, std::vector<uint32_t>> assign_pgs(const Cursor& cursor) {
+  ListRound::Assignment assign_pgs(const Cursor& cursor) override {
     const RoutingMap& map = *session_.map_tracker.get_routing_map();
+    const PoolInfo* const pool = map.get_map()->find_pool(pool_);
+    // A node keeps a directory of the uploads of each pg that it is asked for.
+    const bool has_plan = pool != nullptr && !query_.key_hash && !query_.lists_uploads;
+    const ListPlan* const plan =
+        has_plan ? &map.get_list_plan(*pool, context_.options.zone, session_.client_id) : nullptr;
     const MonotonicTime time = context_.scheduler.get_time();
-    std::map<std::optional<NodeId>, std::vector<uint32_t>> assignment;
-    for (const uint32_t pg_index : cursor.pg_indexes) {
-      const ReplicaSet members = map.get_read_order({pool_, pg_index}, 0);
-      std::optional<NodeId> node;
-      for (size_t index = 0; index < members.size(); ++index) {
-        node = members[(cursor.failure_count + index) % members.size()];
-        if (context_.node_health.try_select_node(*node, time)) break;
+    NodeHealth& health = context_.node_health;
+    ListRound::Assignment assignment;
+    const auto assign_each = [&](const std::vector<uint32_t>& pg_indexes) {
+      for (const uint32_t pg_index : pg_indexes) {
+        const PgId pg{pool_, pg_index};
+        const std::optional<uint32_t> ordinal = plan ? find_pg_ordinal(*pool, pg) : std::nullopt;
+        const ReplicaSet members = map.get_read_order(pg, ordinal ? plan->selectors[*ordinal] : 0);
+        std::optional<NodeId> node;
+        for (size_t index = 0; index < members.size(); ++index) {
+          node = members[(cursor.failure_count + index) % members.size()];
+          if (health.try_select_node(*node, time)) break;
+        }
+        std::vector<uint32_t>& assigned = assignment[node];
+        assigned.insert(std::ranges::upper_bound(assigned, pg_index), pg_index);
       }
-      assignment[node].push_back(pg_index);
+    };
+    if (!plan || cursor.failure_count > 0 || cursor.pg_indexes.size() != plan->selectors.size()) {
+      assign_each(cursor.pg_indexes);
+      return assignment;
     }
+    std::vector<uint32_t> other_indexes = plan->unassigned_pg_indexes;
+    for (const auto& [node, pg_indexes] : plan->pgs_by_node) {
+      if (!health.is_silent(node) && health.try_select_node(node, time)) {
+        assignment.emplace_hint(assignment.end(), node, pg_indexes);
+      } else {
+        other_indexes.insert(other_indexes.end(), pg_indexes.begin(), pg_indexes.end());
+      }
+    }
+    assign_each(other_indexes);
     return assignment;
   }
 
@@ -168,16 +179,24 @@ class PageBuilder {
     return message;
   }
 
-  Request send_request(NodeId node, Cursor cursor, ListRequest& message) {
-    message.pg_indexes = cursor.pg_indexes;
-    message.range.start_key = cursor.next_key;
-    message.max_entry_count = get_batch_size(cursor);
+  void send_request(NodeId node, const Cursor& cursor,
+                    Callback<Result<ListResult>> on_done) override {
+    ListRequest request = message_;
+    request.pg_indexes = cursor.pg_indexes;
+    request.range.start_key = cursor.next_key;
+    request.max_entry_count = get_batch_size(cursor);
     const Duration reassignment_delay =
         cursor.failure_count == 0 ? 0s : context_.options.list_timeout;
-    return {std::move(cursor), list_on_node(router_, node, message,
-                                            {.timeout = schedule_.get_remaining_time(),
-                                             .silence_timeout = request_timeout_,
-                                             .error_timeout = reassignment_delay})};
+    router_.send_listing(node, std::move(request),
+                         {.timeout = schedule_.get_remaining_time(),
+                          .silence_timeout = request_timeout_,
+                          .error_timeout = reassignment_delay},
+                         std::move(on_done));
+  }
+
+  Duration get_hedge_delay() const {
+    return std::max(context_.options.list_hedge_delay,
+                    context_.get_window(Channel::Data).get_timeout(RequestKind::Read, false));
   }
 
   void merge_result(Cursor cursor, ListResult result) {
@@ -273,6 +292,8 @@ class PageBuilder {
   Duration request_timeout_;
   size_t pg_count_ = 0;
   std::vector<Cursor> cursors_;
+  // The result of make_round_message().
+  ListRequest message_;
   // The lowest entries so far, by common prefix or else by key.
   std::map<std::string, KeyEntry, std::less<>> entries_;
   // The received entries whose common prefix was already in `entries_`.

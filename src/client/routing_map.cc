@@ -56,6 +56,13 @@ bool RoutingMap::is_substitute(PgId pg, NodeId member) const {
   return std::ranges::count(get_target_set(pg), member) == 0;
 }
 
+const ListPlan& RoutingMap::get_list_plan(const PoolInfo& pool, const std::string& zone,
+                                          uint64_t seed) const {
+  const auto [position, is_new] = list_plans_.try_emplace({pool.id, zone});
+  if (is_new) position->second = plan_listing(*this, pool, zone, seed);
+  return position->second;
+}
+
 ReplicaSet RoutingMap::get_target_set(PgId pg) const {
   const PoolInfo* const pool = map_->find_pool(pg.pool);
   const std::optional<uint32_t> ordinal = pool ? find_pg_ordinal(*pool, pg) : std::nullopt;

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "client/list_plan.h"
 #include "map/placement.h"
 
 namespace reckon {
@@ -26,6 +27,11 @@ class RoutingMap {
   // else `selector`.
   uint64_t prefer_zone(PgId pg, uint64_t selector, std::string_view zone) const;
   bool is_substitute(PgId pg, NodeId member) const;
+  // See compute_target_set().
+  ReplicaSet get_target_set(PgId pg) const;
+
+  // Returns plan_listing() for a pool of this map. Only the first call uses `seed`.
+  const ListPlan& get_list_plan(const PoolInfo& pool, const std::string& zone, uint64_t seed) const;
 
  private:
   // Compact, so that the cache of a whole pool stays in the processor's L2 cache.
@@ -38,11 +44,12 @@ class RoutingMap {
   // Each vector is indexed by pg.
   using TargetSetCache = absl::flat_hash_map<PoolId, std::vector<CachedSet>>;
 
-  ReplicaSet get_target_set(PgId pg) const;
   bool are_all_eligible(const ReplicaSet& nodes) const;
 
   MapPointer map_;
   std::shared_ptr<TargetSetCache> target_sets_;
+  // By pool and preferred zone.
+  mutable std::map<std::pair<PoolId, std::string>, ListPlan> list_plans_;
 };
 
 using RoutingMapPointer = std::shared_ptr<const RoutingMap>;

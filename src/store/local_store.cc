@@ -93,6 +93,12 @@ class LocalStore final : public Store {
     if (replicas_.has_pg(pg)) write_change(log_record::DropPg{pg});
   }
 
+  uint64_t get_drop_count() const override { return replicas_.get_drop_count(); }
+
+  std::vector<PgId> list_uncommitted_pgs() const override {
+    return replicas_.list_uncommitted_pgs();
+  }
+
   void split_pg(PgId pg, uint32_t pool_pg_count) override {
     const log_record::SplitPg split{pg, pool_pg_count};
     RECKON_ASSERT(split.is_valid(), "pg={} pool_pg_count={}", pg, pool_pg_count);

@@ -205,6 +205,11 @@ class Store {
   virtual const ReplicaState& get_replica(PgId pg) const = 0;
   // Resets `pg` to the default state, with no objects or requests, in time independent of its size.
   virtual void drop_pg(PgId pg) = 0;
+  // Increases with each drop and split, which are the only changes that remove claims.
+  virtual uint64_t get_drop_count() const = 0;
+  // Returns at least the pgs with pending entries, in any order, and in time independent of the
+  // number of idle pgs.
+  virtual std::vector<PgId> list_uncommitted_pgs() const = 0;
 
   // Splits, which need feature level 5. No change may create a pg for which has_relative() holds.
 

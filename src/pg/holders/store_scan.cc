@@ -20,12 +20,18 @@ bool has_whole_history(const Store& store, std::span<const PgView> views) {
   });
 }
 
-Task<std::optional<KeyBatch>> scan_existing_keys(PgContext& context, const ListRequest& request,
-                                                 std::span<const PgView> views) {
-  if (!has_whole_history(context.store, views)) co_return std::nullopt;
-  if (views.empty()) co_return KeyBatch();
+Task<std::optional<ListResult>> scan_existing_keys(PgContext& context, const ListRequest& request,
+                                                   std::span<const PgView> views,
+                                                   const CompletePgs& others) {
+  const auto is_complete = [&] {
+    return has_whole_history(context.store, views) &&
+           (others.pg_indexes.empty() || others.drop_count == context.store.get_drop_count());
+  };
+  if (!is_complete()) co_return std::nullopt;
+  std::vector<uint32_t> pg_indexes(views.size() + others.pg_indexes.size());
+  std::ranges::merge(get_pg_indexes(views), others.pg_indexes, pg_indexes.begin());
+  if (pg_indexes.empty()) co_return ListResult();
   const MonotonicTime deadline = context.scheduler.get_time() + context.options.max_list_duration;
-  const std::vector<uint32_t> pg_indexes = get_pg_indexes(views);
   KeyScanRequest step{.pool = request.pool,
                       .range = request.range,
                       .pg_indexes = pg_indexes,
@@ -36,10 +42,10 @@ Task<std::optional<KeyBatch>> scan_existing_keys(PgContext& context, const ListR
     step.max_object_count = max_entry_count - batch.entries.size();
     append_to_batch(co_await context.store.scan_keys(step), batch);
     // A pg may have been dropped since the preceding step.
-    if (!has_whole_history(context.store, views)) co_return std::nullopt;
+    if (!is_complete()) co_return std::nullopt;
     if (!batch.next_key || batch.entries.size() == max_entry_count ||
         context.scheduler.get_time() >= deadline) {
-      co_return batch;
+      co_return ListResult{std::move(pg_indexes), std::move(batch)};
     }
     step.range.start_key = *batch.next_key;
     co_await sleep_for(context.scheduler, 0s);

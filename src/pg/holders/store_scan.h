@@ -14,10 +14,19 @@ inline constexpr uint32_t kMaxBatchEntryCount = 1024;
 
 bool has_whole_history(const Store& store, std::span<const PgView> views);
 
-// Returns up to `request.max_entry_count` keys that exist, and skips the rest of each common
-// prefix. Returns nothing if the store lacks a part of the history of the pgs.
-Task<std::optional<KeyBatch>> scan_existing_keys(PgContext& context, const ListRequest& request,
-                                                 std::span<const PgView> views);
+// Pgs that had their whole history when Store::get_drop_count() was `drop_count`.
+struct CompletePgs {
+  // Ascending.
+  std::vector<uint32_t> pg_indexes;
+  uint64_t drop_count = 0;
+};
+
+// Returns up to `request.max_entry_count` keys that exist in the pgs of `views` and `others`, and
+// skips the rest of each common prefix. Returns nothing if the store may lack a part of their
+// history.
+Task<std::optional<ListResult>> scan_existing_keys(PgContext& context, const ListRequest& request,
+                                                   std::span<const PgView> views,
+                                                   const CompletePgs& others);
 
 // Returns every key, tombstones included, for a merge with the keys of other stores.
 Task<StoreScan> scan_all_keys(PgContext& context, ScanStoreRequest request);

@@ -216,10 +216,33 @@ bool PgHost::is_quiescent(PgId id) const {
 }
 
 Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
-  std::vector<Future<Result<PgView>>> barriers;
+  CompletePgs listable{.drop_count = context_.store.get_drop_count()};
+  if (!request.lists_uploads) listable.pg_indexes = listable_pgs_.select_pgs(request);
+  std::vector<uint32_t> other_indexes;
+  std::ranges::set_difference(request.pg_indexes, listable.pg_indexes,
+                              std::back_inserter(other_indexes));
+  std::vector<PgView> views;
   const auto undecided_keys = std::make_shared<KeySet>();
-  for (const uint32_t index : request.pg_indexes) {
-    const PgId id{request.pool, index};
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await pass_listing_barriers(request.pool, other_indexes, views, undecided_keys));
+  if (!listable.pg_indexes.empty()) {
+    if (auto result = co_await list_local_keys(context_, request, views, listable)) {
+      co_return truncate_at_undecided_key(request, *undecided_keys, std::move(*result));
+    }
+    RECKON_CO_RETURN_IF_ERROR(
+        co_await pass_listing_barriers(request.pool, listable.pg_indexes, views, undecided_keys));
+  }
+  Result<ListResult> result = co_await list_from_views(request, std::move(views));
+  RECKON_CO_RETURN_IF_ERROR(result);
+  co_return truncate_at_undecided_key(request, *undecided_keys, std::move(*result));
+}
+
+Task<Result<void>> PgHost::pass_listing_barriers(PoolId pool, std::span<const uint32_t> pg_indexes,
+                                                 std::vector<PgView>& views,
+                                                 std::shared_ptr<KeySet> undecided_keys) {
+  std::vector<Future<Result<PgView>>> barriers;
+  for (const uint32_t index : pg_indexes) {
+    const PgId id{pool, index};
     // The client asks another member for a pg that the reply omits.
     if (const Pg* const pg = pgs_.find_pg(id); pg == nullptr || pg->defers_listing()) continue;
     pass_read_barrier(
@@ -233,15 +256,13 @@ Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
           barrier.get_callback()(std::move(view));
         });
   }
-  std::vector<PgView> views;
   for (const auto& barrier : barriers) {
     Result<PgView> view = co_await barrier;
     if (has_error_code(view, ErrorCode::PgLost)) co_return forward_error(view);
     if (view) views.push_back(std::move(*view));
   }
-  Result<ListResult> result = co_await list_from_views(request, std::move(views));
-  RECKON_CO_RETURN_IF_ERROR(result);
-  co_return truncate_at_undecided_key(request, *undecided_keys, std::move(*result));
+  std::ranges::sort(views, {}, &PgView::pg);
+  co_return {};
 }
 
 Task<Result<ListResult>> PgHost::list_from_views(const ListRequest& request,

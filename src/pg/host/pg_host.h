@@ -1,6 +1,7 @@
 #pragma once
 
 #include "map/assignment_tracker.h"
+#include "pg/host/listable_pgs.h"
 #include "pg/host/peer_dispatcher.h"
 #include "pg/read/upload_directory.h"
 #include "pg/scrub/scrub_service.h"
@@ -96,6 +97,10 @@ class PgHost {
   // commit.
   bool is_quiescent(PgId id) const;
   Task<Result<ListResult>> list_after_barriers(ListRequest request);
+  // Adds those of the pgs that pass to the sorted `views`.
+  Task<Result<void>> pass_listing_barriers(PoolId pool, std::span<const uint32_t> pg_indexes,
+                                           std::vector<PgView>& views,
+                                           std::shared_ptr<KeySet> undecided_keys);
   Task<Result<ListResult>> list_from_views(const ListRequest& request, std::vector<PgView> views);
   tl::unexpected<Error> make_ownership_error(PgId id, std::string_view role) const;
   Task<void> run_maintenance();
@@ -105,6 +110,7 @@ class PgHost {
   PgContext context_;
   AssignmentTracker assignments_;
   PgTable pgs_;
+  ListablePgs listable_pgs_{context_, pgs_};
   PeerDispatcher dispatcher_;
   ScrubService scrub_service_;
   UsageSampler usage_sampler_{context_, pgs_};

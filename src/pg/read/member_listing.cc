@@ -149,10 +149,17 @@ class HolderMerge {
   Callback<> on_scans_done_;
 };
 
+void omit_known_prefixes(const ListRequest& request, ListResult& result) {
+  std::erase_if(result.batch.entries, [&](const KeyEntry& entry) {
+    const std::optional<std::string_view> prefix = request.range.find_common_prefix(entry.key);
+    return prefix && request.known_prefixes.contains(*prefix);
+  });
+}
+
 Task<ListResult> list_keys(PgContext& context, const ListRequest& request, PoolInfo pool,
                            std::vector<PgView> views) {
-  if (std::optional<KeyBatch> batch = co_await scan_existing_keys(context, request, views)) {
-    co_return ListResult{get_pg_indexes(views), std::move(*batch)};
+  if (auto result = co_await scan_existing_keys(context, request, views, {})) {
+    co_return std::move(*result);
   }
   RECKON_COUNT_EVENT("pg_list_through_holders");
   StoreScan local_scan = co_await scan_all_keys(context, {pool.id, views, request.range});
@@ -170,10 +177,15 @@ Task<Result<ListResult>> list_member_keys(PgContext& context, ListRequest reques
     co_return make_error(ErrorCode::PoolNotFound, "pool id {} was deleted", request.pool);
   }
   ListResult result = co_await list_keys(context, request, *pool, std::move(views));
-  std::erase_if(result.batch.entries, [&](const KeyEntry& entry) {
-    const std::optional<std::string_view> prefix = request.range.find_common_prefix(entry.key);
-    return prefix && request.known_prefixes.contains(*prefix);
-  });
+  omit_known_prefixes(request, result);
+  co_return result;
+}
+
+Task<std::optional<ListResult>> list_local_keys(PgContext& context, const ListRequest& request,
+                                                std::span<const PgView> views,
+                                                const CompletePgs& others) {
+  std::optional<ListResult> result = co_await scan_existing_keys(context, request, views, others);
+  if (result) omit_known_prefixes(request, *result);
   co_return result;
 }
 

@@ -10,4 +10,10 @@ namespace reckon {
 Task<Result<ListResult>> list_member_keys(PgContext& context, ListRequest request,
                                           std::vector<PgView> views);
 
+// As above, and also for `others`, which have passed their barriers too. Returns nothing unless
+// this store has the whole history of all.
+Task<std::optional<ListResult>> list_local_keys(PgContext& context, const ListRequest& request,
+                                                std::span<const PgView> views,
+                                                const CompletePgs& others);
+
 }  // namespace reckon

@@ -1,5 +1,7 @@
 #include "pg/read/read_barrier.h"
 
+#include <algorithm>
+
 #include "common/event_counter.h"
 
 namespace reckon {
@@ -14,6 +16,15 @@ bool ReadBarrier::is_open(std::string_view key) const {
   // The primary may already have acknowledged an entry that is pending here.
   return key == kAllKeys ? context_.replica.get_state().pending.empty()
                          : context_.replica.find_pending_version(key) == nullptr;
+}
+
+bool ReadBarrier::is_range_open(const KeyRange& range,
+                                const std::optional<std::string>& end_key) const {
+  return std::ranges::all_of(context_.replica.get_state().pending, [&](const LogEntry& entry) {
+    const std::string& key = entry.object.key;
+    return !key.starts_with(range.prefix) || key < range.start_key ||
+           (end_key && key >= *end_key) || is_open(key);
+  });
 }
 
 void ReadBarrier::confirm_activation(std::string_view key, Callback<Result<void>> on_done) {
@@ -92,6 +103,7 @@ Task<Result<void>> ReadBarrier::ask_members() {
 }
 
 void ReadBarrier::fail_confirmations() {
+  if (end_listener_) end_listener_();
   tasks_.cancel_all();
   for (auto* const round : {&current_round_, &next_round_}) {
     for (auto& on_done : std::exchange(*round, {})) {

@@ -21,6 +21,8 @@ class ReadBarrier {
 
   // Returns whether a read of `key` can pass without a message.
   bool is_open(std::string_view key) const;
+  // Returns whether that holds for each key of `range` below `end_key` that has a pending entry.
+  bool is_range_open(const KeyRange& range, const std::optional<std::string>& end_key) const;
 
   // Set in a read-only activation.
   const std::optional<KeySet>& get_undecided_keys() const { return undecided_keys_; }
@@ -31,6 +33,8 @@ class ReadBarrier {
   // may have no member in common with its successor, only the monitor leader can confirm it.
   void confirm_activation(std::string_view key, Callback<Result<void>> on_done);
 
+  // `listener` runs at the start of fail_confirmations().
+  void set_end_listener(Callback<> listener) { end_listener_ = std::move(listener); }
   // Completes every confirmation with an error, because the activation has ended.
   void fail_confirmations();
 
@@ -43,6 +47,7 @@ class ReadBarrier {
   std::optional<KeySet> undecided_keys_;
   std::vector<Callback<Result<void>>> current_round_;
   std::vector<Callback<Result<void>>> next_round_;
+  Callback<> end_listener_;
   // When the last read joined `next_round_`.
   MonotonicTime last_arrival_time_;
   std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();

@@ -199,6 +199,7 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::DropPg& chan
   objects_.drop_pg(change.pg);
   uncommitted_pgs_.erase(change.pg);
   child_pgs_.erase(change.pg);
+  ++drop_count_;
   if (replica.queued_expiry_time) expiry_queue_.erase({*replica.queued_expiry_time, change.pg});
   replicas_.erase(change.pg);
 }

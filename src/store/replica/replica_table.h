@@ -65,6 +65,10 @@ class ReplicaTable {
   void apply_record(LogRecord&& record, const RecordLocation& location);
 
   std::vector<PgId> list_pgs() const;
+  std::vector<PgId> list_uncommitted_pgs() const {
+    return {uncommitted_pgs_.begin(), uncommitted_pgs_.end()};
+  }
+  uint64_t get_drop_count() const { return drop_count_; }
   bool has_pg(PgId pg) const { return replicas_.contains(pg); }
   std::optional<PgId> find_ancestor(PgId pg) const { return find_ancestor_in(replicas_, pg); }
   bool has_descendant(PgId pg) const { return has_descendant_in(child_pgs_, pg); }
@@ -125,6 +129,7 @@ class ReplicaTable {
   absl::btree_set<std::pair<ClusterTime, PgId>> expiry_queue_;
   const Replica empty_replica_{};
   ClusterTime request_floor_;
+  uint64_t drop_count_ = 0;
   // The StageEntry records that no AddStage has followed yet.
   std::vector<std::pair<LogEntry, RecordLocation>> stage_entries_;
 };

@@ -47,6 +47,8 @@ class FaultyIndexStore final : public Store {
   std::vector<PgId> list_pgs() const override { return store_.list_pgs(); }
   const ReplicaState& get_replica(PgId pg) const override { return store_.get_replica(pg); }
   std::optional<PgId> find_ancestor(PgId pg) const override { return store_.find_ancestor(pg); }
+  uint64_t get_drop_count() const override { return store_.get_drop_count(); }
+  std::vector<PgId> list_uncommitted_pgs() const override { return store_.list_uncommitted_pgs(); }
   bool has_descendant(PgId pg) const override { return store_.has_descendant(pg); }
   bool is_migrating(PgId pg) const override { return store_.is_migrating(pg); }
   void append_entry(PgId pg, LogEntry entry) override { store_.append_entry(pg, std::move(entry)); }

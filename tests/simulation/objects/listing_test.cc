@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "client/key_lister.h"
+#include "client/list_operation.h"
 #include "common/event_counter.h"
 #include "simulation/objects/object_cluster.h"
 
@@ -119,6 +120,18 @@ class ListingTest : public ObjectClusterTest {
     return row_counts;
   }
 
+  size_t get_rack_size() { return cluster.get_nodes().size() / cluster.get_options().rack_count; }
+
+  // Lists the keys of kKey's pg on `node`.
+  ListResult list_pg_on_node(NodeId node, std::string_view prefix = "") {
+    const PgId pg = cluster.locate_key(kKey);
+    const ListRequest request{.pool = pg.pool,
+                              .pg_indexes = {pg.index},
+                              .range = {make_object_key(prefix), make_object_key(prefix)},
+                              .max_entry_count = 10};
+    return cluster.wait_for(list_on_node(router, node, request, {5s, 5s, 5s})).value();
+  }
+
   std::map<std::string, Version> versions;
 };
 
@@ -136,14 +149,14 @@ TEST_F(ListingTest, ShowsALargeObjectButNotItsChunks) {
   EXPECT_EQ(page.objects[0].stat.modified_time, get_object(kKey)->stat.modified_time);
 }
 
-TEST_F(ListingTest, PageCostsOneRequestPerNodeAndFewExtraRows) {
+TEST_F(ListingTest, PageCostsOneRequestPerNodeOfOneRackAndFewExtraRows) {
   for (int index = 0; index < 3000; ++index) put_key(fmt::format("{}/{:04}", index % 3, index));
   const auto row_counts = record_reply_row_counts();
   for (const char* delimiter : {"", "/"}) {
     row_counts->clear();
     ASSERT_TRUE(
         cluster.wait_for(list_objects(router, kPool, {.delimiter = delimiter, .limit = 100})));
-    EXPECT_EQ(row_counts->size(), cluster.get_nodes().size());
+    EXPECT_EQ(row_counts->size(), get_rack_size());
     EXPECT_LE(std::reduce(row_counts->begin(), row_counts->end()), 200);
   }
 }
@@ -153,7 +166,62 @@ TEST_F(ListingTest, PageAfterAMassDeletionCostsOneRequestPerNode) {
   cluster.run_for(1s);
   const auto row_counts = record_reply_row_counts();
   EXPECT_EQ(list_all_pages({}), compute_expected_listing({}));
-  EXPECT_EQ(row_counts->size(), cluster.get_nodes().size());
+  EXPECT_EQ(row_counts->size(), get_rack_size());
+}
+
+TEST_F(ListingTest, ARepeatedListingVisitsNoPg) {
+  change_random_keys(100);
+  cluster.run_for(1s);
+  const uint64_t initial_count = get_event_counter("pg_visited_for_listing");
+  check_random_listings(0);
+  const uint64_t visit_count = get_event_counter("pg_visited_for_listing");
+  EXPECT_GT(visit_count, initial_count);
+  change_random_keys(100);
+  check_random_listings(10);
+  EXPECT_EQ(get_event_counter("pg_visited_for_listing"), visit_count);
+}
+
+TEST_F(ListingTest, AMemberAsksThePrimaryOnlyForAPendingWriteInTheRange) {
+  const NodeId member = cluster.get_replica_set(cluster.locate_key(kKey)).back();
+  put_key("other");
+  cluster.run_for(1s);
+  ASSERT_TRUE(list_pg_on_node(member, kKey).batch.entries.empty());
+  drop_requests({CommitNotice::kType});
+  put_key(kKey);
+  const uint64_t query_count = get_event_counter("pg_primary_query");
+  EXPECT_EQ(list_pg_on_node(member, "other").pg_indexes.size(), 1);
+  EXPECT_EQ(get_event_counter("pg_primary_query"), query_count);
+  EXPECT_EQ(list_pg_on_node(member, kKey).batch.entries.size(), 1);
+  EXPECT_EQ(get_event_counter("pg_primary_query"), query_count + 1);
+}
+
+TEST_F(ListingTest, AFormerMemberNoLongerListsItsPg) {
+  put_key(kKey);
+  const NodeId node = get_primary().get_id();
+  ASSERT_EQ(list_pg_on_node(node).pg_indexes.size(), 1);
+  // Without copies, the node keeps all of its pgs.
+  drop_requests({CopyRequest::kType});
+  ASSERT_TRUE(cluster.wait_for(
+      cluster.call_admin(ChangeNodesRequest{.action = NodeAction::Drain, .node_ids = {node}})));
+  cluster.run_for(500ms);
+  ASSERT_TRUE(remove_key(kKey));
+  EXPECT_TRUE(list_pg_on_node(node).pg_indexes.empty());
+}
+
+TEST_F(ListingTest, HedgesAroundAPausedNode) {
+  change_random_keys(300);
+  const uint64_t hedge_count = get_event_counter("client_list_hedged");
+  const Scheduler& clock = router.get_context().scheduler;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    cluster.run_for(2s);
+    check_random_listings(0);
+    node.get_process().pause();
+    const MonotonicTime start_time = clock.get_time();
+    check_random_listings(0);
+    EXPECT_LT(clock.get_time() - start_time, 100ms);
+    node.get_process().resume();
+  }
+  EXPECT_EQ(get_event_counter("client_list_hedged"), hedge_count + get_rack_size());
 }
 
 TEST_F(ListingTest, ScanOfManyTombstonesMayTakeLongerThanTheTimeout) {
