@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from . import costs, flap, growth, operation_cost, overload, stalls, zone
+from . import costs, flap, growth, operation_cost, overload, power_on, stalls, zone
 from .options import Options, Report
 
 
@@ -50,6 +50,7 @@ def create_parser() -> argparse.ArgumentParser:
                             help="mean seconds between two failures of a node")
 
     add_scenario("startup", costs.measure_startup, node_count=1000)
+    add_scenario("power-on", power_on.measure_power_on, rate=1000, duration_s=2)
     add_scenario("idle", costs.measure_idle, duration_s=10)
     add_scenario("steady", costs.measure_steady)
     add_scenario("hot-key", costs.measure_hot_key, node_count=12, pg_count=512, rate=0,
