@@ -22,10 +22,16 @@ const char* get_pool_state_name(const PoolInfo& pool) {
   return pool.conversion || pool.replica_change ? "converting" : "active";
 }
 
+// After the reversal of a decrease, some pgs still have the lower count.
+uint32_t get_completed_replica_count(const PoolInfo& pool) {
+  return get_target_replica_count(pool) >= pool.replica_count ? get_min_replica_count(pool)
+                                                              : pool.replica_count;
+}
+
 std::string format_replica_count(const PoolInfo& pool) {
-  return pool.replica_change
-             ? fmt::format("{} -> {}", pool.replica_count, pool.replica_change->target_count)
-             : fmt::to_string(pool.replica_count);
+  return pool.replica_change ? fmt::format("{} -> {}", get_completed_replica_count(pool),
+                                           pool.replica_change->target_count)
+                             : fmt::to_string(pool.replica_count);
 }
 
 }  // namespace
@@ -74,7 +80,7 @@ Json make_pool_json(const PoolInfo& pool) {
           {"pg_count", get_completed_pg_count(pool)},
           {"target_pg_count", get_target_pg_count(pool)},
           {"autoscale", pool.is_autoscaled},
-          {"replica_count", pool.replica_count},
+          {"replica_count", get_completed_replica_count(pool)},
           {"target_replica_count", get_target_replica_count(pool)},
           {"failure_domain", format_failure_domain(pool.failure_domain)},
           {"protected", pool.is_protected},

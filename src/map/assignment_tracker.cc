@@ -91,6 +91,10 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
   const FailedNodes failed_members(is_eligible ? find_failed_members(*map) : std::vector<NodeId>());
   if (is_eligible) last_eligible_map_ = map;
   is_eligible_ = is_eligible;
+  rack_peers_ = is_eligible ? RackPeers(*map, *find_eligible_node(*map, node_id_)) : RackPeers();
+  const uint32_t rack_count = map->get_rack_count(Eligibility::UpAndIn);
+  const bool has_lost_rack =
+      previous_map && rack_count < previous_map->get_rack_count(Eligibility::UpAndIn);
 
   for (const PoolInfo& pool : map->get_pools()) {
     const PoolInfo* const previous_pool = previous_map ? previous_map->find_pool(pool.id) : nullptr;
@@ -98,7 +102,8 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
         previous_pool == &pool || (previous_pool != nullptr && *previous_pool == pool);
     if (!has_node_changed && is_same_pool) continue;
     PoolState& state = pools_.try_emplace(pool.id, pool).first->second;
-    const bool needs_full_scan = have_zones_changed && pool.uses_zones();
+    const bool needs_full_scan = (have_zones_changed && pool.uses_zones()) ||
+                                 (has_lost_rack && rack_count < get_max_replica_count(pool));
     if (previous_pool != nullptr && previous_pool->pg_count != pool.pg_count) {
       // Each activation then ends, even with the same members.
       state.reset_placements(pool);
@@ -155,10 +160,17 @@ void AssignmentTracker::drop_deleted_pools(const ClusterMap& map,
 void AssignmentTracker::place_pg(const ClusterMap& map, PgId pg, PoolState& state,
                                  std::vector<PgAssignment>& changes) {
   ++placement_count_;
-  const ReplicaSet replica_set = compute_replica_set(map, pg);
   const PoolInfo& pool = *map.find_pool(pg.pool);
   const std::optional<uint32_t> ordinal = find_pg_ordinal(pool, pg);
   const uint32_t replica_count = ordinal ? get_replica_count(pool, pg) : 0;
+  if (ordinal && get_failure_domain(pool, pg) != FailureDomain::Host &&
+      map.get_rack_count(Eligibility::UpAndIn) >= replica_count &&
+      !state.memberships.contains(pg)) {
+    if (const std::optional<NodeId> peer = rack_peers_.find_better_peer(pg)) {
+      return state.last_members.set_members(*ordinal, {*peer}, /*replica_count=*/1);
+    }
+  }
+  const ReplicaSet replica_set = compute_replica_set(map, pg);
   if (is_eligible_ && ordinal) state.last_members.set_members(*ordinal, replica_set, replica_count);
 
   if (!absl::c_linear_search(replica_set, node_id_)) {

@@ -6,6 +6,7 @@
 
 #include "map/last_member_table.h"
 #include "map/placement.h"
+#include "map/rack_peers.h"
 
 namespace reckon {
 
@@ -21,6 +22,8 @@ struct PgAssignment {
 // or out, loses weight, moves or is removed) or the node itself becomes better. The tracker
 // therefore remembers the members that each pg had when it was last placed, and
 // places a pg of other nodes again only when one of them fails (journal/assignment-tracking.md).
+// For most pgs it need not even find the members: one better node of its own rack takes their
+// place, so the failure of another rack concerns few pgs.
 // Depleted zones are the exception, so a change to them places every pg of a zone pool again.
 class AssignmentTracker {
  public:
@@ -75,6 +78,8 @@ class AssignmentTracker {
   std::vector<PgId> pending_pgs_;
   size_t next_pending_index_ = 0;
   bool is_eligible_ = false;
+  // Under `map_`; none unless the node is eligible.
+  RackPeers rack_peers_;
   // The newest map in which the node was eligible. Every last member is valid in it.
   MapPointer last_eligible_map_;
   std::map<PoolId, PoolState> pools_;

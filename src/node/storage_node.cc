@@ -40,6 +40,7 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
 Result<void> StorageNode::start() {
   RECKON_RETURN_IF_ERROR(witness_.load_state(file_system_));
   clock_.advance_time(witness_.get_cluster_time());
+  initial_generation_ = witness_.get_state().highest_commit.ballot.generation;
   commit_time_file_.load_samples(store_);
   const Result<MapUpdate> saved_map = map_file_.load_map();
   RECKON_RETURN_IF_ERROR(saved_map);
@@ -247,6 +248,9 @@ void StorageNode::handle_map(const MapPointer& map) {
     NodeServices& services = *this;
     pg_host_ = std::make_unique<PgHost>(get_member(), options_.pg, scheduler_, messenger_, store_,
                                         services);
+    if (witness_.get_state().highest_commit.ballot.generation > initial_generation_) {
+      pg_host_->get_context().peering_pacer.record_power_on(*map);
+    }
     commit_time_file_.start_saving(pg_host_->get_context());
     clients_.attach_pg_host(*pg_host_);
     chunk_collector_.emplace(*pg_host_);
@@ -319,7 +323,11 @@ Task<void> StorageNode::move_pgs_to_peers(Callback<> on_moved) {
   while (!co_await monitors_.call_leader(request)) {
     co_await sleep_for(scheduler_, options_.heartbeat_interval);
   }
-  for (const PgId pg : store_.list_pgs()) co_await wait_until_replaced(pg);
+  for (const PgId pg : store_.list_pgs()) {
+    // An empty pg may peer minutes later.
+    const Replica* const replica = pg_host_->find_replica(pg);
+    if (replica == nullptr || replica->has_log_entries()) co_await wait_until_replaced(pg);
+  }
   on_moved();
 }
 

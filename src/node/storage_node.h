@@ -128,6 +128,8 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   DatagramService datagrams_{options_, messenger_, maps_, clock_, keys_};
   PoolActivityReporter activity_reporter_{options_.node_id, scheduler_, store_, maps_,
                                           clients_,         monitors_};
+  // Of the monitors, when the previous process ended. Each of their cold starts raises it.
+  uint64_t initial_generation_ = 0;
   std::unique_ptr<PgHost> pg_host_;
   CommitTimeFile commit_time_file_{file_system_, options_.monotonic_clock_id};
   std::optional<ChunkCollector> chunk_collector_;

@@ -51,6 +51,16 @@ def test_lower_count_deletes_the_surplus_copies(start_cluster):
         assert cluster.get_object(f"key{index}") == b"value"
 
 
+def test_reversed_decrease_is_reported_only_once_the_copies_are_back(start_cluster):
+    cluster = start_cluster()
+    put_objects(cluster)
+    cluster.run_cli("pool", "set", "default", "--replicas=2")
+    assert cluster.query_json("pool", "set", "default", "--replicas=3")["replica_count"] == 2
+    wait_until(lambda: get_pool(cluster)["replica_count"] == 3, "replica count 3")
+    assert get_pool(cluster)["state"] == "active"
+    assert cluster.query_json("status")["pgs"]["min_copy_count"] == 3
+
+
 def test_count_above_the_hosts_changes_nothing(start_cluster):
     cluster = start_cluster(node_count=3)
     result = cluster.run_cli("pool", "set", "default", "--replicas=4", "--protected=on",

@@ -121,12 +121,25 @@ void add_recovery_progress(ClusterStatus& status, const ClusterMap& map,
   if (max_time < kMaxTime) status.remaining_recovery_time = std::chrono::ceil<Duration>(max_time);
 }
 
-// The retained members serve reads, and the primary starts the pg when a write needs it.
+// Requires a report under the current members of `pg`.
+bool is_reported_as_peering(const NodeReport& report, PgId pg) {
+  const std::vector<PgId>& pgs = report.peering_pgs;
+  const bool is_omitted = pgs.size() == NodeReport::kMaxPeeringPgCount && pg > pgs.back();
+  return is_omitted || std::ranges::binary_search(pgs, pg);
+}
+
+// The retained members serve reads, and the primary starts the pg when a write needs it. A primary
+// that does not report the pg has deferred it as empty, and starts it for any request.
 bool is_routine_failover(const ClusterMap& map, const FailureDetector& detector, PgId pg,
                          const PgRecord& record) {
   const std::vector<Member> members = get_members(map, compute_replica_set(map, pg));
   const FailureDetector::Heartbeat* const primary = detector.find_heartbeat(members[0].node_id);
-  return primary != nullptr && !primary->report.has_overdue_peering && !record.read_only &&
+  if (primary == nullptr) return false;
+  if (primary->applied_epoch >= map.get_epoch() && !record.writable.members.empty() &&
+      !is_reported_as_peering(primary->report, pg)) {
+    return true;
+  }
+  return !primary->report.has_overdue_peering && !record.read_only &&
          std::ranges::find_first_of(members, record.writable.members) != members.end();
 }
 
@@ -476,11 +489,7 @@ bool StatusService::is_pg_peering(PgId pg, const PgRecord& record,
   if (members.empty() || members != record.get_latest_activation().members) return true;
   // Only the primary knows whether an activation with the right members has been sealed.
   const auto* const heartbeat = liveness_.get_detector().find_heartbeat(members.front().node_id);
-  if (heartbeat == nullptr) return false;
-  const std::vector<PgId>& peering_pgs = heartbeat->report.peering_pgs;
-  const bool is_omitted =
-      peering_pgs.size() == NodeReport::kMaxPeeringPgCount && pg > peering_pgs.back();
-  return is_omitted || std::ranges::binary_search(peering_pgs, pg);
+  return heartbeat != nullptr && is_reported_as_peering(heartbeat->report, pg);
 }
 
 std::set<NodeId> StatusService::find_lagging_nodes(const ClusterMap& map) const {

@@ -1,6 +1,6 @@
 #include "monitor/pools/emptiness_check.h"
 
-#include "map/pg_layout.h"
+#include "map/placement.h"
 #include "monitor/node_caller.h"
 #include "protocol/list_messages.h"
 #include "runtime/backoff.h"
@@ -24,7 +24,10 @@ std::vector<ListFuture> send_requests(const MonitorContext& context, TaskScope& 
                                              : record.writable.members;
     if (members.empty()) continue;
     // A pg that was never writable has fewer members than the pool has replicas.
-    const NodeId node_id = members[std::min(member_index, members.size() - 1)].node_id;
+    NodeId node_id = members[std::min(member_index, members.size() - 1)].node_id;
+    // The request ends the delay of a pg that has yet to peer.
+    const ReplicaSet replica_set = compute_replica_set(map, {pool, pg_index});
+    if (member_index == 0 && !record.read_only && !replica_set.empty()) node_id = replica_set[0];
     if (map.get_liveness(node_id).is_up) groups[{node_id, start_key}].push_back(pg_index);
   }
   std::vector<ListFuture> replies;

@@ -9,6 +9,14 @@ namespace {
 // With the default `idle_peering_interval`, 1,500 pgs at once and 6,000 a second.
 constexpr std::chrono::duration<double> kMaxEagerBacklog = 1500ms;
 constexpr double kEagerRateFactor = 6;
+// Empty pgs peer at half the rate of idle ones.
+constexpr int kEmptyPgIntervalFactor = 2;
+
+int64_t count_pgs(const ClusterMap& map) {
+  int64_t count = 0;
+  for (const PoolInfo& pool : map.get_pools()) count += get_pg_count(pool);
+  return count;
+}
 
 double get_serving_weight(const ClusterMap& map, NodeId id) {
   const StrawNode* const node = find_by_id(map.get_straw_table().get_nodes(), id);
@@ -56,12 +64,34 @@ void PeeringPacer::advance_map(const MapPointer& map) {
   const MapPointer previous_map = std::exchange(map_, map);
   if (!previous_map) return;
   const MonotonicTime now = scheduler_.get_time();
+  const double moved_count = estimate_moved_replica_count(*previous_map, *map);
+  add_moved_pgs(moved_count);
   backlog_ -= std::min<decltype(backlog_)>(
       backlog_, kEagerRateFactor * (now - std::exchange(backlog_time_, now)));
-  backlog_ += (estimate_moved_replica_count(*previous_map, *map) +
-               count_new_children(*previous_map, *map)) *
-              options_.idle_peering_interval;
+  backlog_ +=
+      (moved_count + count_new_children(*previous_map, *map)) * options_.idle_peering_interval;
   allows_eager_peering_ = backlog_ <= kMaxEagerBacklog;
+}
+
+void PeeringPacer::record_power_on(const ClusterMap& map) {
+  pacing_end_time_ = scheduler_.get_time() + count_pgs(map) * options_.idle_peering_interval;
+}
+
+void PeeringPacer::add_moved_pgs(double count) {
+  if (count == 0) return;
+  const MonotonicTime now = scheduler_.get_time();
+  const std::chrono::duration<double> duration =
+      std::max(pacing_end_time_, now) - now + count * options_.idle_peering_interval;
+  pacing_end_time_ =
+      now + std::chrono::duration_cast<Duration>(std::min<std::chrono::duration<double>>(
+                duration, count_pgs(*map_) * options_.idle_peering_interval));
+}
+
+Duration PeeringPacer::draw_empty_pg_delay() {
+  const MonotonicTime now = scheduler_.get_time();
+  if (pacing_end_time_ <= now + options_.max_idle_peering_delay) return 0s;
+  return options_.max_idle_peering_delay +
+         draw_duration(kEmptyPgIntervalFactor * (pacing_end_time_ - now));
 }
 
 }  // namespace reckon

@@ -19,6 +19,12 @@ class PeeringPacer {
   // peer at once. Every node computes about the same result. See journal/handover.md.
   bool allows_eager_peering() const { return allows_eager_peering_; }
 
+  // Every pg of `map` has to peer, although no epoch of this process shows that.
+  void record_power_on(const ClusterMap& map);
+  // Returns how long an empty pg waits before it starts to peer: 0 unless more pgs have moved than
+  // can peer within `max_idle_peering_delay`. See journal/empty-pgs.md.
+  Duration draw_empty_pg_delay();
+
   // Returns how long the next idle pg waits, at most `max_idle_peering_delay`. Each of `node_count`
   // nodes gets an equal share of the cluster's rate.
   Duration reserve_delay(size_t node_count) {
@@ -33,6 +39,7 @@ class PeeringPacer {
   }
 
  private:
+  void add_moved_pgs(double count);
   Duration draw_duration(Duration max_duration) {
     return Duration(scheduler_.generate_random() % (max_duration.count() + 1));
   }
@@ -45,6 +52,8 @@ class PeeringPacer {
   std::chrono::duration<double> backlog_{};
   MonotonicTime backlog_time_ = scheduler_.get_time();
   bool allows_eager_peering_ = false;
+  // When all pgs that have moved would have peered, at one in each `idle_peering_interval`.
+  MonotonicTime pacing_end_time_ = MonotonicTime::min();
 };
 
 }  // namespace reckon

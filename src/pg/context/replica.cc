@@ -119,6 +119,12 @@ RangeSet Replica::get_intact_claims() const {
   return truncate_holder_ranges(std::move(ranges));
 }
 
+bool Replica::has_log_entries() const {
+  return get_state().get_end() > 0 ||
+         std::ranges::any_of(get_state().stages,
+                             [](const auto& entry) { return entry.second.get_end() > 0; });
+}
+
 bool Replica::is_released() const {
   return record_.version > 0 && record_.find_holder(store_.get_store_id()) == nullptr &&
          get_state().stages.empty();

@@ -72,6 +72,8 @@ class Replica {
 
   // Returns whether the record no longer lists this store, and no staged attempt can add it again.
   bool is_released() const;
+  // Returns whether this store knows of any write to the pg, committed or not.
+  bool has_log_entries() const;
 
  private:
   void resolve_pending_entries();

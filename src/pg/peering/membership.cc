@@ -167,6 +167,7 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
   replica_.apply_record(request.record);
   replica_.apply_watermark(predecessor, request.committed);
   if (!staged_ || staged_->id != id) staged_ = {id};
+  last_staged_members_ = members_;
   if (!request.activation.is_writable(get_replica_count(*context_.map, request.pg))) {
     RECKON_COUNT_EVENT("pg_read_only_staged");
     staged_->undecided_keys.emplace();

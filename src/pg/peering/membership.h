@@ -19,6 +19,9 @@ class Membership {
   // The pg's replica set under the current map; empty if that does not contain this node.
   const std::vector<Member>& get_members() const { return members_; }
   ActivationId get_sealed_through() const { return sealed_through_; }
+  // Returns whether the primary may be serving an activation that this store has sealed, and not
+  // learn of that from the map.
+  bool may_have_sealed_alone() const { return !staged_ && last_staged_members_ == members_; }
   bool is_staged_read_only() const { return staged_ && staged_->undecided_keys; }
 
   // Whether this store has sealed a writable activation that it served, and has been in the replica
@@ -73,6 +76,8 @@ class Membership {
   Replica replica_;
   Callback<> on_change_;
   std::vector<Member> members_;
+  // Of the last attempt that this process has staged.
+  std::vector<Member> last_staged_members_;
   // This store refuses every activation up to this one, for good.
   ActivationId sealed_through_;
   bool is_retained_ = false;

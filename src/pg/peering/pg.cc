@@ -33,6 +33,7 @@ void Pg::resume_work() {
 void Pg::handle_membership_change() {
   peering_.stop_attempts();
   poll_task_.cancel_all();
+  is_deferred_ = false;
   last_change_time_ = context_.scheduler.get_time();
   notice_delay_ = context_.options.max_idle_peering_delay;
   if (is_active() || !is_member()) peering_.set_urgent(false);
@@ -54,15 +55,33 @@ void Pg::start_work() {
     roles_.primary_activation_count += is_primary();
     announce_read_only_activation();
   } else if (is_primary()) {
-    peering_.start_attempts();
+    start_peering();
   } else if (!is_member()) {
     poll_task_.spawn(poll_record());
-  } else if (membership_.get_replica().get_record().get_latest_activation().members ==
-             membership_.get_members()) {
-    // The primary learns of a new replica set from the map, but of nothing else.
+  } else if (membership_.may_have_sealed_alone()) {
     send_sealed_notice(/*is_urgent=*/false);
   }
   notify_waiters({});
+}
+
+// A store that is new to the pg knows nothing about it. Any other may be wrong too, which delays
+// only the pg's background work.
+void Pg::start_peering() {
+  const ReplicaState& state = membership_.get_replica().get_state();
+  const bool seems_empty = !membership_.get_replica().has_log_entries() &&
+                           (state.activation != ActivationId{} || !state.stages.empty());
+  const Duration delay =
+      seems_empty && !peering_.is_urgent() ? context_.peering_pacer.draw_empty_pg_delay() : 0s;
+  if (delay == 0s) return peering_.start_attempts();
+  RECKON_COUNT_EVENT("pg_empty_peering_deferred");
+  is_deferred_ = true;
+  roles_.peering_pgs.erase(id_);
+  poll_task_.spawn(peer_after_delay(delay));
+}
+
+Task<void> Pg::peer_after_delay(Duration delay) {
+  co_await sleep_for(context_.scheduler, delay);
+  peering_.start_attempts();
 }
 
 // Only in a planned change, in which every former member still runs. A joining primary knows
@@ -90,6 +109,11 @@ void Pg::set_urgent() {
   if (is_suspended_ && !peering_.is_urgent()) roles_.suspended_pgs.push_front(id_);
   if (!peering_.is_urgent()) urgency_time_ = context_.scheduler.get_time();
   peering_.set_urgent(true);
+  if (!std::exchange(is_deferred_, false)) return;
+  RECKON_COUNT_EVENT("pg_empty_peering_expedited");
+  poll_task_.cancel_all();
+  roles_.peering_pgs.insert(id_);
+  peering_.start_attempts();
 }
 
 bool Pg::is_peering_overdue() const {
@@ -174,11 +198,14 @@ Task<void> Pg::poll_record() {
 void Pg::run_maintenance() {
   if (membership_.seal_if_space_is_free()) return;
   if (is_active()) return membership_.get_active_member()->run_maintenance();
+  // The deletion of the pool waits for its primaries.
+  if (is_deferred_ && context_.map->find_pool(id_.pool)->phase == PoolPhase::Frozen) set_urgent();
   if (!is_member() || is_primary() || is_suspended_) return;
   if (membership_.is_staged_read_only() && poll_task_.get_task_count() == 0) {
     poll_task_.spawn(poll_record());
   }
-  if (context_.scheduler.get_time() >= last_change_time_ + notice_delay_) {
+  if (membership_.may_have_sealed_alone() &&
+      context_.scheduler.get_time() >= last_change_time_ + notice_delay_) {
     // The first notice may have been lost. The delay doubles, since the primary may just be busy.
     notice_delay_ = 2 * (context_.scheduler.get_time() - last_change_time_);
     send_sealed_notice(/*is_urgent=*/false);

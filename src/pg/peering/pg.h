@@ -10,7 +10,7 @@ namespace reckon {
 
 // What the pgs of one node keep up to date, so that no report has to visit them all.
 struct PgRoles {
-  // The pgs whose primary is this node but which are not serving.
+  // The pgs whose primary is this node but which are not serving, except the deferred ones.
   absl::btree_set<PgId> peering_pgs;
   // The pgs that await resume_work(). Those with a waiting request come first. An id may be stale.
   std::deque<PgId> suspended_pgs;
@@ -36,7 +36,7 @@ class Pg {
   bool is_joining() const { return is_member() && !is_active() && !membership_.is_retained(); }
   // Returns whether this node is a joining primary, and a listing should ask another member.
   bool defers_listing() const {
-    return is_joining() && is_primary() && peering_.may_delay_attempt();
+    return is_joining() && is_primary() && !is_deferred_ && peering_.may_delay_attempt();
   }
   // Requires that the pg is not active. Returns whether a routine failover would have ended.
   bool is_peering_overdue() const;
@@ -65,6 +65,8 @@ class Pg {
  private:
   void handle_membership_change();
   void start_work();
+  void start_peering();
+  Task<void> peer_after_delay(Duration delay);
   bool should_peer_eagerly();
   void set_urgent();
   void notify_waiters(const Result<void>& result);
@@ -78,6 +80,8 @@ class Pg {
   Membership membership_;
   Peering peering_;
   bool is_suspended_ = false;
+  // The pg seems empty, so its primary peers late unless a request needs it.
+  bool is_deferred_ = false;
   MonotonicTime last_change_time_;
   // When the peering last became urgent.
   MonotonicTime urgency_time_;

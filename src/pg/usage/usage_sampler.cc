@@ -74,6 +74,12 @@ std::optional<PgSizes> UsageSampler::find_sizes(PgId pg) const {
 SamplePgUsageRequest::Reply UsageSampler::sample_pgs(const SamplePgUsageRequest& request) {
   const MonotonicTime now = context_.scheduler.get_time();
   std::erase_if(collection_deadlines_, [&](const auto& entry) { return entry.second < now; });
+  // A pool gets its first quota only once every pg has a sample, which takes an activation.
+  for (const PoolId pool : request.pending_pools) {
+    for (const PgId id : pgs_.list_pool_pgs(pool)) {
+      if (Pg& pg = *pgs_.find_pg(id); pg.is_primary() && !pg.is_active()) pg.expedite_peering();
+    }
+  }
   SamplePgUsageRequest::Reply samples;
   std::map<PgId, uint64_t> delayed_upload_bytes;
   std::map<PgId, SampledPg> previous_pgs = std::exchange(sampled_pgs_, {});

@@ -66,6 +66,7 @@ void draw_pg_options(SeededRandom& random, PgOptions& options) {
     options.purge_interval = 2s;
   }
   vary_option(random, options.idle_peering_interval, {0s, 20ms, 200ms});
+  vary_option(random, options.max_idle_peering_delay, {50ms, 500ms});
   vary_option(random, options.commit_notice_delay, {5ms, 200ms});
   vary_option(random, options.max_pending_count, {2, 16});
   vary_option(random, options.append_window, {{1us, 1}, {2ms, 2}});

@@ -306,6 +306,7 @@ TEST_F(SlowMigration, SecondSplitBeginsBeforeTheRowsOfTheFirstHaveMoved) {
   split_pool(4);
   ASSERT_TRUE(a.get_store()->is_migrating(lower.get_lower_child()));
   for (int number = 0; number < kKeyCount; ++number) {
+    wait_for_child_activation(cluster.locate_key(get_key(number)));
     EXPECT_EQ(read_value(get_primary(get_key(number)), get_key(number)), "1") << number;
   }
 }
@@ -373,6 +374,7 @@ TEST_F(LostSplit, SplitStoreKeepsTheChildrenAndRefusesBothGenerations) {
 
   confirmations.stop_holding();
   wait_for_split({a, b, c});
+  wait_for_child_activation(lower);
   wait_for_child_activation(upper);
   expect_both_values("1");
 }

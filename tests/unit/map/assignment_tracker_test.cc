@@ -162,6 +162,26 @@ TEST(AssignmentTracker, PlacesOnlyItsOwnPgsWhileARackFlaps) {
   }
 }
 
+TEST(AssignmentTracker, PlacesFewPgsWhenAnotherRackFirstFails) {
+  const MapPointer map = make_synthetic_map({}).value();
+  AssignmentTracker tracker({1});
+  tracker.advance_map(map);
+  const MapPointer next = apply_delta(map, make_flap_delta(map, "rack0")).value();
+  EXPECT_TRUE(std::ranges::equal(tracker.advance_map(next), find_changed_pgs(*map, *next, {1}), {},
+                                 &PgAssignment::pg));
+  EXPECT_LT(tracker.get_placement_count(), 32768 + 300);
+}
+
+TEST(AssignmentTracker, JoinsItsRackPeerOnceTooFewRacksAreUp) {
+  const MapPointer map =
+      make_synthetic_map({.node_count = 12, .rack_count = 3, .pg_count = 256}).value();
+  AssignmentTracker tracker({1});
+  tracker.advance_map(map);
+  const MapPointer next = apply_delta(map, make_flap_delta(map, "rack0")).value();
+  EXPECT_TRUE(std::ranges::equal(tracker.advance_map(next), find_changed_pgs(*map, *next, {1}), {},
+                                 &PgAssignment::pg));
+}
+
 TEST(AssignmentTracker, PlacesNoPgIfOnlyASettingChanges) {
   const MapPointer map = make_synthetic_map({}).value();
   AssignmentTracker tracker({0});

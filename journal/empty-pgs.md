@@ -1,0 +1,32 @@
+# Empty pgs in a failover and a power-on
+
+## Problem
+
+4,096 default buckets have 131,072 pgs, four times those of a pool for 600 nodes. A rack failure gives a fifth of them new members, and the
+[pacer](rack-peering.md) started them all within 5 s, beside the pgs that clients wait for. After a power loss, all of them peered at once.
+
+## Decisions
+
+**An empty pg peers on demand, and otherwise slowly.** If more pgs have moved than can peer in 5 s, a primary whose replica has never had an entry waits 5 s and then a
+random time, so that the cluster starts 500 such pgs a second. Any request ends the wait, and so do a pool deletion and a first quota. The primary's knowledge may be outdated, which
+delays only background work. A node learns of a power-on from the monitors' generation, because its own epochs may show none of the other restarts.
+
+| Option | Why not |
+|---|---|
+| Never activate a pg before its first write | One listing activates the whole bucket, and `monitor recover` derives a pool's pg count from its activations |
+| Peer only on demand | A pg whose recorded members all leave, one after another, is lost although it is empty. Drains would not end either. |
+| Defer in every epoch | A rolling restart would then restart all members of a pg before it has peered, and block it while the last is down |
+| Defer idle pgs with data too | The same blocking risk then applies to data, for minutes instead of 5 s |
+
+The primary omits a deferred pg from its heartbeats, and the leader counts it as a routine failover: the pg is `peering`, and the health `degraded`. If it lacks a seal quorum, it is still `blocked`.
+
+**A member sends a sealed notice only if the primary can need one.** Every follower of a pg without a write since its activation sent one after 5, 15 and 45 s. Followers start an activation only with its first
+append, so they all counted as waiting. Each notice needed a connection in the direction that peering does not use: a power-on of 600 nodes opened 108,000 connections, of which
+peering needs about 60,000. A notice is useful only from a process that has staged an attempt with the current members, and has sealed it since.
+
+**A node skips the placement of a pg in which a node of its own rack ranks better.** That takes about 4 hashes instead of 600, for 39 of 40 pgs. The better node also stands in for the members in the
+[tracker](assignment-tracking.md), so the first failure of another rack makes a node place under 300 of 32,768 pgs instead of 6,500. Placement was 9% of the CPU time of a power-on.
+
+## Not built
+
+Seals and stages as datagrams would save the connections of a power-on, but the first write of each pg would then pay for them.
