@@ -26,6 +26,7 @@ Duration ServiceChecker::check_service(Duration duration) {
     if (name.pool == pool.name) names_by_pg[cluster_.locate_key(name.key)].push_back(name);
   }
   const size_t pgs_per_client = std::max(pool.pg_count, pool.coding ? 4U : 8U);
+  client_count_ = (names_by_pg.size() + pgs_per_client - 1) / pgs_per_client;
   SimulatedClient* client = &client_;
   for (size_t index = 0; auto& [pg, names] : names_by_pg) {
     if (index > 0 && index % pgs_per_client == 0) client = &cluster_.add_client();
@@ -63,7 +64,8 @@ Task<void> ServiceChecker::check_pg(SimulatedClient& client, std::vector<ObjectN
       if (stall > max_stall_ / 2) spdlog::info("pg {} stalled for {} ms", pg, stall / 1ms);
       longest_stall_ = std::max(longest_stall_, stall);
     }
-    co_await sleep_for(scheduler, cluster_.get_random().draw_log_uniform_duration(50ms, 1s));
+    const Duration pause = cluster_.get_random().draw_log_uniform_duration(50ms, 1s);
+    co_await sleep_for(scheduler, client_count_ * pause);
   }
 }
 

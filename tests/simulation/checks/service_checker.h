@@ -42,6 +42,9 @@ class ServiceChecker {
   std::set<NodeId> core_nodes_;
   Duration max_stall_;
   std::function<bool()> is_exempt_;
+  // Stretches the pauses, so that the total rate stays within what the tiny simulated stores
+  // compact.
+  int64_t client_count_ = 1;
   Duration longest_stall_{};
   TaskScope tasks_;
 };
