@@ -1,4 +1,5 @@
 #include "store/read/record_cache.h"
+
 #include "unit/store/simulated_store_test.h"
 
 namespace reckon {
