@@ -1,6 +1,7 @@
 """Scenarios in which pools split, or are many."""
 
 import json
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -25,7 +26,9 @@ def measure_wait(is_complete: Callable[[], object], description: str) -> float:
     while not is_complete():
         assert time.monotonic() - start_time < MAX_PHASE_S, f"timed out waiting for {description}"
         time.sleep(0.5)
-    return round(time.monotonic() - start_time, 1)
+    duration_s = round(time.monotonic() - start_time, 1)
+    print(f"waited {duration_s} s for {description}", file=sys.stderr)
+    return duration_s
 
 
 def read_status(cluster: LargeCluster) -> Any:
@@ -107,7 +110,8 @@ def measure_growth(options: Options, is_autoscaled: bool, small_object_count: in
         load.process.terminate()
         report |= load.wait_and_check()
         return report | {"fullest_node": measure_imbalance(cluster),
-                         "longest_stall_ms_by_minute": load.list_longest_stalls()}
+                         "longest_stall_ms_by_minute": load.list_longest_stalls(),
+                         "missed_second_count": len(load.list_missed_seconds())}
 
 
 def measure_doubling(options: Options) -> Report:
