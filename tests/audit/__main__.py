@@ -28,6 +28,7 @@ from audit.workload import Workload
 from harness.processes import BUILD_DIRECTORY
 
 INTERFACES = {"cpp": CppInterface, "python": PythonInterface, "s3": S3Interface}
+SLOW_INTERFACE_NAMES = ["python", "s3"]
 READ_BACK_TIMEOUT_S = 300
 SHORT_LIVED_CALL_COUNT = 20
 
@@ -52,6 +53,9 @@ def parse_options():
     parser.add_argument("--clients", type=int, default=6, help="processes for each interface")
     parser.add_argument("--short-lived-clients", type=int, default=2, metavar="COUNT",
                         help="processes that keep opening new clients, which send datagrams")
+    parser.add_argument("--slow-clients", type=int, default=0, metavar="COUNT",
+                        help="processes that pause within large uploads and downloads")
+    parser.add_argument("--no-faults", action="store_true", help="every call must succeed")
     parser.add_argument("--life-cycle-clients", type=int, default=0, metavar="COUNT",
                         help="processes that race pool and upload life cycles, in pools audit-*")
     parser.add_argument("--duration", type=float, default=60, help="seconds of load")
@@ -59,8 +63,8 @@ def parse_options():
     return parser.parse_args()
 
 
-def run_client(options, phase_name, index, run_phase):
-    interface_name = list(INTERFACES)[index % len(INTERFACES)]
+def run_client(options, phase_name, index, run_phase, interface_names=tuple(INTERFACES)):
+    interface_name = interface_names[index % len(interface_names)]
     name = f"client-{phase_name}-{index}-{interface_name}"
     with (options.output_directory / f"{name}.jsonl").open("w") as history_file:
         interface = INTERFACES[interface_name](options)
@@ -124,6 +128,10 @@ def run_load(options):
         while is_running():
             workload.run_random_call(is_read_only)
 
+    def run_slow_phase(workload, _):
+        while is_running():
+            workload.run_slow_calls()
+
     def run_rounds(runner, _):
         while is_running():
             runner.run_round()
@@ -131,6 +139,10 @@ def run_load(options):
     processes = start_clients(options, "load", run_phase, run_rounds)
     processes += [start_process(run_short_lived_clients, options, index, is_running)
                   for index in range(options.short_lived_clients)]
+    processes += [
+        start_process(run_client, options, "slow", index, run_slow_phase, SLOW_INTERFACE_NAMES)
+        for index in range(options.slow_clients)
+    ]
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     signal.sigtimedwait([signal.SIGTERM], options.duration)
     signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)

@@ -18,7 +18,7 @@ RESULTS = {
 class CppInterface:
     GET_VARIANTS = ["blocking", "async", "stream"]
     PUT_VARIANTS = [*GET_VARIANTS, "multipart"]
-    HAS_VERSIONS = True
+    HAS_VERSIONS, HAS_LIFETIMES = True, False
 
     def __init__(self, options):
         self.common_fields = {"pool": options.pool, "timeout_ms": int(options.timeout * 1000)}

@@ -5,7 +5,9 @@ import importlib
 import sys
 from contextlib import contextmanager
 
-from audit.values import CallError, Stat, WrongAnswer, get_expected_version
+from audit.values import (
+    CallError, Stat, WrongAnswer, get_expected_version, pause_call, read_slowly,
+)
 
 WRITE_SIZE = 700_001
 
@@ -16,7 +18,8 @@ def convert_stat(stat):
 
 class PythonInterface:
     GET_VARIANTS = PUT_VARIANTS = ["blocking", "async", "stream"]
-    HAS_VERSIONS = True
+    SLOW_GET_VARIANT = SLOW_PUT_VARIANT = "slow_stream"
+    HAS_VERSIONS = HAS_LIFETIMES = True
 
     def __init__(self, options):
         sys.path.insert(0, str(options.build_directory / "python"))
@@ -56,7 +59,8 @@ class PythonInterface:
 
     def put_object(self, key, value, condition):
         options = dict(metadata=value.metadata, tag=value.tag, if_absent=condition.if_absent,
-                       if_version=get_expected_version(condition), timeout=self.timeout)
+                       if_version=get_expected_version(condition), timeout=self.timeout,
+                       expires_in=value.lifetime_s)
         with self.translate_errors():
             if value.variant == "blocking":
                 return self.client.put(self.pool, key, value.content, **options)
@@ -66,6 +70,8 @@ class PythonInterface:
             with self.client.open_writer(self.pool, key, **options) as writer:
                 for offset in range(0, len(value.content), WRITE_SIZE):
                     writer.write(value.content[offset:offset + WRITE_SIZE])
+                    if value.variant == "slow_stream" and offset // WRITE_SIZE % 8 == 7:
+                        pause_call()
                 return writer.finish()
 
     def get_object(self, key, variant, offset, length):
@@ -77,7 +83,8 @@ class PythonInterface:
                 data, stat = self.runner.run(self.async_client.get_object(*arguments))
             else:
                 with self.client.open_reader(*arguments) as reader:
-                    data, stat = reader.read(), reader.stat
+                    data = read_slowly(reader) if variant == "slow_stream" else reader.read()
+                    stat = reader.stat
         return convert_stat(stat), data
 
     def stat_object(self, key):

@@ -46,6 +46,8 @@ class Recorder:
 
     def put_object(self, key, value, condition):
         fields = {"value": value.tag, "variant": value.variant, "size": len(value.content)}
+        if value.lifetime_s:
+            fields["lifetime_s"] = value.lifetime_s
         with self.record_call("put", key, condition, **fields) as record:
             version = self.interface.put_object(key, value, condition)
             self.record_stat(record, Stat(value.tag, len(value.content), value.metadata, version))

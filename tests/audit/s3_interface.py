@@ -8,7 +8,7 @@ from botocore import exceptions
 from botocore.credentials import Credentials
 
 from audit.recorder import get_time_ns
-from audit.values import CallError, Stat, WrongAnswer
+from audit.values import CallError, Stat, WrongAnswer, pause_call, read_slowly
 from harness.gateway import create_s3_client
 
 # A 503 promises that the request had no effect. A range past the end (416) shows no object.
@@ -66,10 +66,24 @@ def apply_condition(client, condition):
         client.meta.events.unregister("before-sign.s3", add_headers)
 
 
+def check_open_upload(client, path, parts):
+    """Raises WrongAnswer unless the upload `path` is listed once, with exactly `parts`."""
+    listed_parts = [{"PartNumber": part["PartNumber"], "ETag": part["ETag"]}
+                    for part in client.list_parts(**path).get("Parts", [])]
+    if listed_parts != parts:
+        raise WrongAnswer(f"{path} has the parts {listed_parts}, expected {parts}")
+    pages = client.get_paginator("list_multipart_uploads").paginate(
+        Bucket=path["Bucket"], Prefix=path["Key"][:-1], MaxUploads=2)
+    upload_ids = [upload["UploadId"] for page in pages for upload in page.get("Uploads", [])]
+    if upload_ids.count(path["UploadId"]) != 1:
+        raise WrongAnswer(f"{path} is not listed once in {upload_ids}")
+
+
 class S3Interface:
     GET_VARIANTS = ["blocking"]
     PUT_VARIANTS = ["blocking", "s3_multipart"]
-    HAS_VERSIONS = False
+    SLOW_GET_VARIANT, SLOW_PUT_VARIANT = "slow_stream", "s3_slow_multipart"
+    HAS_VERSIONS = HAS_LIFETIMES = False
     epoch = 0
 
     def __init__(self, options):
@@ -87,17 +101,22 @@ class S3Interface:
             return
         upload = client.create_multipart_upload(**path, Metadata=value.metadata)
         path["UploadId"] = upload["UploadId"]
-        part = random.choice(self.clients).upload_part(**path, PartNumber=1, Body=value.content)
+        parts = []
+        for number, content in enumerate(value.list_parts(), 1):
+            part = random.choice(self.clients).upload_part(**path, PartNumber=number, Body=content)
+            parts.append({"PartNumber": number, "ETag": part["ETag"]})
+            if value.variant == self.SLOW_PUT_VARIANT:
+                pause_call()
+                check_open_upload(client, path, parts)
         with apply_condition(client, condition):
-            client.complete_multipart_upload(
-                **path, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
-            )
+            client.complete_multipart_upload(**path, MultipartUpload={"Parts": parts})
 
     @translate_errors()
     def get_object(self, key, variant, offset, length):
         options = {"Range": f"bytes={offset}-{offset + length - 1}"} if length else {}
         response = random.choice(self.clients).get_object(Bucket=self.bucket, Key=key, **options)
-        return parse_stat(response), response["Body"].read()
+        body = response["Body"]
+        return parse_stat(response), read_slowly(body) if variant == "slow_stream" else body.read()
 
     @translate_errors()
     def stat_object(self, key):

@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import json
+import re
 import subprocess
 from collections import Counter
 
@@ -11,6 +12,8 @@ FIRST_PLACEHOLDER_VERSION = 1 << 62
 # Detects hangs. A call may be several requests, and a gateway has its own timeout.
 MAX_CALL_DURATION_S = 90
 MAX_REPORTED_VIOLATION_COUNT = 20
+# S3 refuses these requests without any fault.
+EXPECTED_REFUSAL_PATTERN = re.compile(r"\((InvalidRange|ConditionalRequestConflict)\)")
 
 
 def read_records(output_directory):
@@ -37,6 +40,15 @@ def expand_listings(records):
             for key in entries.keys() | keys[first_index:end_index]:
                 yield {**fields, "op": "stat", "variant": "list", "key": key,
                        "result": "ok" if key in entries else "not_found", **entries.get(key, {})}
+
+
+def list_expiries(records):
+    """Yields a deletion that may take effect at any time after each lifetime."""
+    for record in records:
+        if "lifetime_s" in record:
+            time_ns = record["start_ns"] + record["lifetime_s"] * 10**9
+            yield {"client": "expiry", "op": "delete", "key": record["key"], "result": "unknown",
+                   "start_ns": time_ns, "end_ns": time_ns}
 
 
 def assign_versions(operations):
@@ -74,6 +86,13 @@ def find_call_violations(records):
                 yield f"{call}: no put has the tag and size of {key!r}: {entry}"
 
 
+def find_failed_calls(records):
+    for record in records:
+        if "message" in record and not EXPECTED_REFUSAL_PATTERN.search(record["message"]):
+            yield (f"{record['client']}: {record['op']} of {record['key']!r} failed without a "
+                   f"fault: {record['message']}")
+
+
 def find_unread_keys(records, load_end_ns):
     """A listing does not count, because it reads no content."""
     read_keys = {record["key"] for record in records
@@ -87,7 +106,7 @@ def find_unread_keys(records, load_end_ns):
 def find_order_violations(records, options):
     history_path = options.output_directory / "history.jsonl"
     with history_path.open("w") as history_file:
-        for operation in assign_versions(list(expand_listings(records))):
+        for operation in assign_versions([*expand_listings(records), *list_expiries(records)]):
             print(json.dumps({name: value for name, value in operation.items() if name != "wrong"}),
                   file=history_file)
     result = subprocess.run([options.build_directory / "tests/checker/check_history", history_path],
@@ -99,6 +118,8 @@ def find_order_violations(records, options):
 def find_violations(records, load_end_ns, options):
     checks = [find_call_violations(records), find_unread_keys(records, load_end_ns),
               find_order_violations(records, options)]
+    if options.no_faults:
+        checks.append(find_failed_calls(records))
     return [violation for check in checks
             for violation in itertools.islice(check, MAX_REPORTED_VIOLATION_COUNT)]
 

@@ -16,6 +16,10 @@ THRESHOLD_SIZES = [16 * KIB, 32 * KIB, 128 * KIB, 256 * KIB]
 LARGE_SIZES = [MIB - 1, MIB, MIB + 1, 2 * MIB, 3 * MIB + 17]
 MIN_UNIQUE_SIZE = 16
 CALL_INTERVAL_S = 0.005
+SLOW_KEY_COUNT = 2
+# More than a reader or a socket buffers.
+SLOW_SIZE_RANGE = (12 * MIB, 18 * MIB)
+MAX_LIFETIME_S = 30
 
 
 class Workload:
@@ -27,11 +31,19 @@ class Workload:
     def run_random_call(self, is_read_only, has_listings=True):
         """A read-only client never waits for a write, so it exposes stale reads during faults."""
         weights = {self.get_object: 25, self.get_range: 10, self.stat_object: 10,
-                   self.list_group: 5 if has_listings else 0}
+                   self.list_group: 5 * has_listings, self.list_unique_keys: has_listings}
         if not is_read_only:
             weights |= {self.put_shared_key: 35, self.put_unique_key: 10, self.delete_object: 10}
         random.choices(list(weights), weights.values())[0]()
         time.sleep(CALL_INTERVAL_S)
+
+    def run_slow_calls(self):
+        """Each spans many epochs. The puts of other clients replace the objects being read."""
+        keys = [f"{self.prefix}slow/{index}" for index in range(SLOW_KEY_COUNT)]
+        value = Value(uuid.uuid4().hex, random.randint(*SLOW_SIZE_RANGE),
+                      self.interface.SLOW_PUT_VARIANT)
+        self.recorder.put_object(random.choice(keys), value, Condition())
+        self.recorder.get_object(random.choice(keys), self.interface.SLOW_GET_VARIANT)
 
     def choose_group(self):
         return f"{self.prefix}shared/{random.choice([0, random.randrange(GROUP_COUNT)])}/"
@@ -66,6 +78,10 @@ class Workload:
     def list_group(self):
         self.recorder.list_objects(self.choose_group(), page_size=random.choice([3, 1000]))
 
+    def list_unique_keys(self):
+        """Takes many pages, from every pg."""
+        self.recorder.list_objects(f"{self.prefix}unique/{random.randrange(16):x}", page_size=7)
+
     def put_shared_key(self):
         key, value = self.choose_key(), self.generate_value()
         # A fresh version lets some conditions on contended keys hold.
@@ -77,7 +93,10 @@ class Workload:
     def put_unique_key(self):
         """No later write can hide the loss of this one."""
         key = f"{self.prefix}unique/{uuid.uuid4().hex}"
-        self.recorder.put_object(key, self.generate_value(), Condition(if_absent=True))
+        value = self.generate_value()
+        if self.interface.HAS_LIFETIMES and random.random() < 0.3:
+            value.lifetime_s = random.randint(1, MAX_LIFETIME_S)
+        self.recorder.put_object(key, value, Condition(if_absent=True))
 
     def delete_object(self):
         key = self.choose_key()

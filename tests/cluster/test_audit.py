@@ -7,10 +7,13 @@ import os
 import time
 from itertools import product
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from audit.life_cycles.model import is_linearizable
+from audit.s3_interface import check_open_upload
+from audit.values import WrongAnswer
 from audit.verification import find_violations
 from harness.audit_process import start_audit, stop_and_check, wait_for_puts
 from harness.faults import FaultInjector
@@ -65,14 +68,16 @@ PUT_B = {"op": "put", "value": "b", "size": 1}
 GET_A = {"op": "get", "value": "a"}
 GET_B = {"op": "get", "value": "b"}
 DELETE = {"op": "delete"}
-LIST_A = {"op": "list", "key": "p/", "entries": {"p/k": {"value": "a", "size": 1}}}
+GET_NOTHING = {"op": "get", "result": "not_found"}
+ENTRY_A = {"value": "a", "size": 1}
+LIST_A = {"op": "list", "key": "p/", "entries": {"p/k": ENTRY_A}}
 
 
 @pytest.mark.parametrize("calls, expected_text", [
     ([DELETE, PUT_A, LIST_A, {**GET_A, "version": 7}, {**PUT_B, "if_value": "a"}, GET_B], None),
     ([PUT_A, PUT_B, GET_A], "not linearizable"),
     ([PUT_A, DELETE, GET_A], "not linearizable"),
-    ([PUT_A, {"op": "get", "result": "not_found"}], "not linearizable"),
+    ([PUT_A, GET_NOTHING], "not linearizable"),
     ([PUT_A, {**PUT_B, "if_absent": True}, GET_B], "not linearizable"),
     ([PUT_A, DELETE, {**PUT_B, "if_value": "a"}, GET_B], "not linearizable"),
     ([PUT_A, {**LIST_A, "entries": {}}, GET_A], "not linearizable"),
@@ -83,12 +88,18 @@ LIST_A = {"op": "list", "key": "p/", "entries": {"p/k": {"value": "a", "size": 1
     ([{**PUT_A, "size": 2}, LIST_A, GET_A], "no put has the tag and size"),
     ([{**PUT_A, "client_epoch": 2}, GET_A], "the epoch decreased"),
     ([PUT_A, {**GET_A, "wrong": "wrong bytes"}], "wrong bytes"),
+    ([{**PUT_A, "lifetime_s": 1}, {**GET_NOTHING, "start_ns": 10**9, "end_ns": 2 * 10**9}], None),
+    ([{**PUT_A, "lifetime_s": 1}, GET_NOTHING], "not linearizable"),
+    ([{**PUT_A, "version": 1}, {**LIST_A, "entries": {"p/k": {**ENTRY_A, "version": 2}}}, GET_A],
+     "applied twice"),
+    ([PUT_A, {"op": "get", "result": "refused", "message": "timeout"}, GET_A], "without a fault"),
 ])
 def test_verification_of_sequential_calls(tmp_path, calls, expected_text):
     records = [{"client": "c", "key": "p/k", "result": "ok", "client_epoch": 1,
                 "start_ns": 2 * index + 1, "end_ns": 2 * index + 2, **call}
                for index, call in enumerate(calls)]
-    options = SimpleNamespace(output_directory=tmp_path, build_directory=BUILD_DIRECTORY)
+    options = SimpleNamespace(output_directory=tmp_path, build_directory=BUILD_DIRECTORY,
+                              no_faults=True)
     violations = find_violations(records, load_end_ns=0, options=options)
     assert len(violations) == (expected_text is not None), violations
     assert all(expected_text in violation for violation in violations)
@@ -114,3 +125,19 @@ def test_life_cycle_model_rejects_a_wrong_last_result(calls, wrong_result):
     assert is_linearizable(records)
     records[-1]["result"] = wrong_result
     assert not is_linearizable(records)
+
+
+@pytest.mark.parametrize("part_count, upload_ids", [(0, ["id"]), (1, ["other"]), (1, ["id", "id"])])
+def test_check_of_an_open_upload_rejects_a_wrong_listing(part_count, upload_ids):
+    parts = [{"PartNumber": 1, "ETag": "tag"}]
+
+    def check_listings(listed_parts, listed_ids):
+        client = Mock()
+        client.list_parts.return_value = {"Parts": listed_parts}
+        client.get_paginator().paginate.return_value = [
+            {"Uploads": [{"UploadId": upload_id}]} for upload_id in listed_ids]
+        check_open_upload(client, {"Bucket": "b", "Key": "k", "UploadId": "id"}, parts)
+
+    check_listings(parts, ["other", "id"])
+    with pytest.raises(WrongAnswer):
+        check_listings(parts[:part_count], upload_ids)

@@ -182,13 +182,20 @@ def test_killed_degraded_cluster_of_a_release_recovers(start_cluster, archive_na
     assert get_error_code(response) == "ExpiredToken"
 
 
-def test_killed_coded_pool_is_read_collected_and_repaired(start_cluster):
-    cluster = start_cluster("0.5.0-3a5d03f2-coded.tar.xz", cluster_type=RestoredCluster,
-                            monitor_count=1, node_count=8)
+@pytest.mark.parametrize("archive_name, pg_count, replica_count", [
+    ("0.5.0-3a5d03f2-coded.tar.xz", 4, 3), ("0.5.0-1b3ef4a7-split.tar.xz", 64, 2),
+])
+def test_killed_coded_pool_is_read_collected_and_repaired(start_cluster, archive_name, pg_count,
+                                                          replica_count):
+    cluster = start_cluster(archive_name, cluster_type=RestoredCluster, monitor_count=1,
+                            node_count=8)
     expected = json.loads((cluster.directory / "expected.json").read_text())
     check_objects(cluster, expected)
     assert not any(cluster.read_metric(node, "corrupt") for node in cluster.nodes)
     check_new_writes(cluster, expected)
+    wait_until(lambda: {"pg_count": pg_count, "replica_count": replica_count}.items()
+               <= cluster.query_json("pool", "list")[1].items(), "the pool's pending changes")
+    cluster.wait_until_healthy()
 
     def has_only_live_shards():
         # A survey makes the primaries list the garbage that predates their activations.
@@ -199,8 +206,8 @@ def test_killed_coded_pool_is_read_collected_and_repaired(start_cluster):
 
     wait_until(has_only_live_shards, "the collection of the replaced shards")
     cluster.kill_daemons(cluster.daemons)
-    cluster.wipe_directories(cluster.nodes[:2])
+    cluster.wipe_directories(cluster.nodes[:replica_count - 1])
     cluster.run_launcher("start")
     wait_until(has_only_live_shards, "the repair of the wiped nodes")
-    cluster.kill_daemons(cluster.nodes[2:4])
+    cluster.kill_daemons(cluster.nodes[2:replica_count + 1])
     check_objects(cluster, expected)

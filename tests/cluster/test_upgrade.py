@@ -2,18 +2,23 @@
 
 import json
 import os
+import signal
 import subprocess
+from functools import partial
 from itertools import islice
 from pathlib import Path
 
 import pytest
 
+from audit import static_objects
 from harness.gateway import Gateway, create_credentials, expect_error
 from harness.load import Load
 from harness.local_cluster import LocalCluster
 from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
 from test_erasure_coding import MIB, enable_coding, wait_until_coded
+from test_erasure_faults import restore_directories, save_directories
 from test_format_fixtures import RestoredCluster, check_objects
+from test_split import get_pool, wait_for_pg_count
 
 ROOT = Path(__file__).parents[2]
 PREVIOUS_DIRECTORY = ROOT / "build-release-0.4"
@@ -41,6 +46,22 @@ with reckon.Client(sys.argv[1]) as client:
             is_unknown = isinstance(error, reckon.OutcomeUnknownError)
             print(json.dumps([count - 1, is_unknown, str(error)]))
             break
+"""
+# Has the map before it stops itself. Prints the result of each call after SIGCONT.
+STOPPING_CLIENT_PROGRAM = """
+import os, signal, sys, reckon
+clients = [reckon.Client(sys.argv[1]) for _ in range(4)]
+for client in clients:
+    client.get("default", "key", timeout=60)
+os.kill(os.getpid(), signal.SIGSTOP)
+for client, call in zip(clients, [
+    lambda client: client.get("default", "key"), lambda client: client.stat("default", "absent"),
+    lambda client: list(client.list("default")), lambda client: client.delete("default", "key"),
+]):
+    try:
+        print("result", call(client))
+    except reckon.Error as error:
+        print(error)
 """
 
 
@@ -363,3 +384,79 @@ def test_zone_pool_excludes_previous_clients_only_on_command(start_cluster):
     for arguments in (["get", "default/count", "-"], ["put", "zones/key", "-"], ["status"]):
         result = run_old_command(*arguments, expected_exit_code=ExitCode.ERROR)
         assert b"upgrade this program" in result.stderr and result.stdout == b""
+
+
+def test_previous_clients_with_a_map_from_before_a_split_get_no_answer(cluster):
+    cluster.put_object("key", b"old")
+    gateway = Gateway(cluster, program=PREVIOUS_RECKON)
+    assert gateway.send_signed_request("GET", "/default/key").content == b"old"
+    client = cluster.enter_context(start_process(
+        "env", f"PYTHONPATH={PREVIOUS_DIRECTORY / 'python'}", "/usr/bin/python3", "-B", "-c",
+        STOPPING_CLIENT_PROGRAM, cluster.config_path, stdout=subprocess.PIPE, text=True))
+    os.waitpid(client.pid, os.WUNTRACED)
+    gateway.process.send_signal(signal.SIGSTOP)
+    cluster.run_cli("pool", "set", "default", "--pgs=256")
+    wait_for_pg_count(cluster, 256)
+    cluster.put_object("key", b"new")
+
+    for process in (client, gateway.process):
+        process.send_signal(signal.SIGCONT)
+    lines = client.communicate(timeout=60)[0].splitlines()
+    assert ["upgrade this program" in line for line in lines] == [True] * 4, lines
+    assert gateway.process.wait(60) == ExitCode.ERROR
+    assert "upgrade this program" in gateway.log_path.read_text()
+    assert cluster.get_object("key") == b"new"
+
+
+def test_pool_of_the_previous_release_converts_to_zones_and_coding_and_splits(start_cluster):
+    cluster = start_released_cluster(start_cluster, PREVIOUS_RECKON, "--racks=9", node_count=9)
+
+    def run_static_action(program, *arguments):
+        return run_command("env", f"PYTHONPATH={program.parent / 'python'}", "/usr/bin/python3",
+                           "-B", static_objects.__file__, *arguments, cluster.config_path,
+                           cluster.directory / "static-objects.json")
+
+    run_static_action(PREVIOUS_RECKON, "write", "--objects=3000")
+    s3 = Gateway(cluster, program=PREVIOUS_RECKON).create_client()
+    upload = {"Bucket": "default", "Key": "upload"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    part = os.urandom(2 * MIB)
+    etag = s3.upload_part(**upload, PartNumber=1, Body=part)["ETag"]
+    load = Load(cluster, "--timeout=30s", "--size=5000", rate=300, program=PREVIOUS_RECKON)
+    for program in (RECKON, PREVIOUS_RECKON):
+        roll_daemons(cluster, load, cluster.daemons, program)
+        run_static_action(PREVIOUS_RECKON, "check")
+    # This directory predates every change of the format.
+    save_directories(cluster, cluster.nodes[:1])
+    cluster.run_launcher = partial(LocalCluster.run_launcher, cluster)
+    layout_path = cluster.directory / "cluster.toml"
+    zones = [f"zone{node.id % 3}" for node in cluster.nodes]
+    layout_path.write_text(f"{layout_path.read_text()}node_zones = {json.dumps(zones)}\n"
+                           "zone_count = 3\n")
+    roll_daemons(cluster, load, cluster.daemons, RECKON)
+    cluster.run_cli("cluster", "finalize")
+    load.wait_for_writes()
+    run_static_action(PREVIOUS_RECKON, "check")
+    assert load.stop_and_check()["error_count"] == 0
+
+    (cluster.directory / "load-ready").unlink()
+    load.history_path.unlink()
+    load = Load(cluster, "--timeout=30s", "--size=5000", rate=300)
+    cluster.run_cli("cluster", "require-client-level", 5)
+    cluster.run_cli("pool", "set", "default", "--failure-domain=zone", "--pgs=128")
+    wait_until(lambda: get_pool(cluster)["state"] == "active", "the conversion")
+    cluster.run_cli("pool", "set", "default", "--erasure-code=4+3", "--encode-after=0",
+                    "--min-coded-size=4KiB", "--pgs=512")
+    wait_for_pg_count(cluster, 512)
+    assert load.stop_and_check()["error_count"] == 0
+    Gateway(cluster).create_client().complete_multipart_upload(
+        **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    wait_until(lambda: get_pool(cluster)["pending_encode_bytes"] == 0, "the encoding")
+
+    cluster.kill_daemons(cluster.nodes[:1])
+    restore_directories(cluster, cluster.nodes[:1])
+    cluster.start_daemons(cluster.nodes[:1])
+    cluster.wait_until_healthy()
+    cluster.kill_daemons(cluster.nodes[1::3])
+    run_static_action(RECKON, "check")
+    assert cluster.get_object("upload") == part

@@ -309,6 +309,38 @@ class CodedFixtureWriter(FixtureWriter):
         self.expected["locator_count"] = 2 * 19
 
 
+class SplitFixtureWriter(CodedFixtureWriter):
+    """A 4+3 pool with splits in checkpoints and log tails, and a store that missed the latter.
+    A doubling and a change of the replica count are in progress."""
+
+    base_port = BASE_PORTS[-5]
+
+    def split_pool(self, target_count, min_count):
+        self.cluster.run_cli("pool", "set", "coded", "--pgs", target_count)
+        wait_until(lambda: self.cluster.query_json("map", "show")["pools"][1]["pg_count"]
+                   >= min_count, f"{min_count} pgs")
+
+    def write_directories(self):
+        cluster = self.cluster
+        cluster.run_cli("pool", "create", "coded", "--pgs=1", "--erasure-code=4+3",
+                        "--encode-after=0", "--min-coded-size=4KiB")
+        self.put_coded_objects("parent")
+        self.split_pool(4, min_count=4)
+        self.put_coded_objects("checkpoint")
+        cluster.run_launcher("restart", "--node", *(node.id for node in cluster.nodes),
+                             "--set=store.checkpoint_interval=1GiB")
+        cluster.wait_until_healthy()
+        absent_id = cluster.query_json("locate", "coded/key")["replicas"][0]
+        cluster.kill_daemons([cluster.nodes[absent_id]])
+        self.put_object("coded/parent/0", 100)
+        self.delete_object("coded/checkpoint/0")
+        self.expected["locator_count"] = 2 * 19
+        self.split_pool(32, min_count=32)
+        cluster.run_cli("pool", "set", "coded", "--replicas=2")
+        self.split_pool(64, min_count=33)
+        cluster.control_daemons("pause", cluster.monitors)
+
+
 def select_member(member):
     return None if any(map(Path(member.name).match, EXCLUDED_PATTERNS)) else member
 
@@ -318,7 +350,8 @@ def main():
     parser.add_argument("archive_path", help="must not exist")
     for option, writer_type in (("--degraded", DegradedFixtureWriter),
                                 ("--undecided", UndecidedFixtureWriter),
-                                ("--coded", CodedFixtureWriter)):
+                                ("--coded", CodedFixtureWriter),
+                                ("--split", SplitFixtureWriter)):
         parser.add_argument(option, dest="writer_type", action="store_const", const=writer_type,
                             help=writer_type.__doc__)
     arguments = parser.parse_args()

@@ -25,16 +25,20 @@ def wait_for_puts(audit_process, output_directory):
     wait_until(has_every_interface_written, "a put through each interface")
 
 
-def start_audit(cluster, *arguments):
+def start_audit(cluster, *arguments, uses_narrow_key=False):
+    """Sets `cluster.audit_gateway`. A narrow key cannot serve `--life-cycle-clients`."""
     key_path = cluster.directory / "audit-key.json"
-    key_path.write_bytes(
-        cluster.run_cli("key", "create", "audit", "--read=*", "--write=*", "--json").stdout
-    )
+    config_path = cluster.directory / "audit.toml"
+    right = "default/audit-" if uses_narrow_key else "*"
+    key_path.write_bytes(cluster.run_cli("key", "create", "audit", "--read", right, "--write",
+                                         right, "--output", config_path, "--json").stdout)
     output_directory = cluster.directory / "audit"
     gateway = Gateway(cluster, "gateway.bucket_pg_count=4")
+    cluster.audit_gateway = gateway
     process = cluster.enter_context(start_process(
         *cluster.get_command_prefix("load"), sys.executable, "-m", "audit", *arguments,
-        "--duration=86400", "--config", cluster.config_path, "--gateway", gateway.url,
+        "--duration=86400", "--config", config_path if uses_narrow_key else cluster.config_path,
+        "--gateway", gateway.url,
         "--s3-key", key_path, "--output-directory", output_directory,
         env={**os.environ, "PYTHONPATH": f"{TESTS_DIRECTORY}:{TESTS_DIRECTORY / 'cluster'}"},
     ))

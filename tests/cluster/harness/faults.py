@@ -13,10 +13,16 @@ REPLICA_COUNT = 3
 FAULT_INTERVALS_S = [0, 0.05, 0.3, 0.7, 1.5]
 
 
+def log_action(*values):
+    print(f"{datetime.now(timezone.utc):%T.%f}", *values, flush=True)
+
+
 class FaultInjector:
     """Any number of processes may be killed, paused or partitioned. Between two moments of full
-    health, at most REPLICA_COUNT - 1 nodes and a minority of monitors lose disk contents.
+    health, at most `replica_count` - 1 nodes and a minority of monitors lose disk contents.
     """
+
+    replica_count = REPLICA_COUNT
 
     def __init__(self, cluster, seed):
         self.cluster = cluster
@@ -29,13 +35,13 @@ class FaultInjector:
     def run_round(self, fault_count):
         """Injects overlapping faults into a healthy cluster, and then restores its health."""
         monitors = self.cluster.monitors
-        self.disk_fault_targets = (self.random.sample(self.cluster.nodes, REPLICA_COUNT - 1)
+        self.disk_fault_targets = (self.random.sample(self.cluster.nodes, self.replica_count - 1)
                                    + self.random.sample(monitors, len(monitors) // 2))
         faults = self.list_faults()
-        repairs = [self.start_all, self.resume_all, self.cluster.network.unblock_all_links]
+        repairs = self.list_repairs()
         for action in self.random.choices(faults + repairs, k=fault_count) + repairs:
             targets = action()
-            print(f"{datetime.now(timezone.utc):%T.%f} {action.__name__} {targets or ''}")
+            log_action(action.__name__, targets or "")
             time.sleep(self.random.choice(FAULT_INTERVALS_S))
         self.cluster.wait_until_healthy()
 
@@ -45,6 +51,9 @@ class FaultInjector:
             self.partition_both_ways, self.block_random_links, self.wipe_directory,
             self.save_directory, self.restore_directory,
         ]
+
+    def list_repairs(self):
+        return [self.start_all, self.resume_all, self.cluster.network.unblock_all_links]
 
     def choose_daemons(self):
         daemons = self.cluster.daemons
@@ -117,8 +126,8 @@ class FaultInjector:
             replace_directory(saved_directory, source=directory)
         return daemon
 
-    def restore_directory(self):
-        daemon = self.random.choice(self.disk_fault_targets)
+    def restore_directory(self, daemon=None):
+        daemon = daemon or self.random.choice(self.disk_fault_targets)
         with self.stop_for_disk_access(daemon) as (directory, saved_directory):
             replace_directory(directory, source=saved_directory)
         return daemon
