@@ -174,7 +174,7 @@ Both therefore ran on 45 storage and 30 client machines first, once each, at com
 ### What do the changes gain at full size?
 
 The required figures are defined on setup F, where the tunnel costs five times as much for each operation as at a tenth of the size.
-[The manual](../docs/many-machines.md#results) has the `video` latencies of commit 476eca68 and of 0.4. For `video-real`, read p99 was 1,884, 1,835 and 2,081 ms, with 630, 628 and 3 failures, against
+[A table below](#earlier-latencies-at-full-size) has the `video` latencies of commit 476eca68 and of 0.4. For `video-real`, read p99 was 1,884, 1,835 and 2,081 ms, with 630, 628 and 3 failures, against
 434, 582 and 614 ms and none. On the same machines, the 4 KiB probe had a p99 of 88 ms at 1,100,000 exchanges a
 second, the equivalent of 800,000 operations. The 667 kB probe left 1.1% unanswered at 20,000. The limits above are still 2 and 2.25 times those rates.
 
@@ -223,9 +223,46 @@ The collapse needs a client machine that loses over half of its CPU time, and on
 - **Small operations fail in bursts at 800,000.** One `video` run had 11,745 failures within 6 s of the step to that rate, and one of 476eca68 had 2,233. Release 0.4 had none in its three runs.
   Those in the measured window were all on one saturated client machine. The cause is unknown.
 
+### Earlier latencies at full size
+
+These runs had 8 to 19% steal. `video` had 3 million objects, and 20 and 25 s at its two rates. In its second run the monitor leader's machine lost most of its CPU time.
+Read p99 in the first 5 s was 242, 143 and 100 ms, against 1,130, 852 and 786 for 0.4.
+
+| Load, ops/s | Commit | Read p99 | Write p99 | Read p99 of the median client machine | SLO met | Failed in the whole run |
+|---|---|---|---|---|---|---|
+| `video`, 600,000 | 476eca68 | 248, 100, 61 | 344, 248, 184 | | 1 of 3 | |
+| | 405c2df | 274, 81, 77 | 532, 209, 356 | | 2 of 3 | |
+| `video`, 800,000 | 476eca68 | 176, 1,884, 299 | 324, 1,999, 516 | 36, 1,704, 52 | 0 of 3 | 0, 0, 2,233 |
+| | 405c2df | 244, 360, 93 | 422, 606, 283 | 39, 36, 33 | 1 of 3 | 0 |
+| The same, without 0.4 beside it | f9743372 | 373 | 631 | 59 | 0 of 1 | 11,745 |
+
+| The zone is | Commit | Failed | Longest stall, s | Flap SLO met again after, s |
+|---|---|---|---|---|
+| Killed | 476eca68 | 0 | 8.8 | 9 |
+| | f9743372 | 2,071 | Timeout | 12 |
+| Cut off | 476eca68 | 0 | 6.8 | 8 |
+| | f9743372 | 2,227 | Timeout | 19 |
+
 ## With one rule for slow nodes, and a shorter failover
 
 ### Do the zone failure and `video` at 800,000 still fail calls?
 
 Both failed only on setup F: at a third of the size, a zone failure stalled for 2.6 s, and no client machine was saturated. The simulator now reproduces both, but only F can
 show whether those were its causes.
+
+**No call failed, but these machines had a third of the steal,** and 0.4 met the SLO on them too. So the runs show no regression, and do not prove the fixes.
+[The manual](../docs/many-machines.md#results) has the latencies of commit 4bda95b0. The probes did not run; by the earlier ones, the limit is twice the rate of 800,000.
+
+| Run | Nodes | Other | Steal | Idle, disk busy | Idle | Read / put in the node, ms | Read p99 of the median / 90% / last client machine, ms | Marked slow | Log, MB/s of a machine |
+|---|---|---|---|---|---|---|---|---|---|
+| `video`, 4bda95b0 | 31% | 34% | 4% | 3% | 29% | 2.5 / 23 | 42 / 58 / 178 | 24 | 8.5 |
+| `video`, 0.4 | 29% | 36% | 3% | 3% | 29% | 2.3 / 24 | 43 / 60 / 135 | 0 | 16.0 |
+| `video`, 4bda95b0 | 31% | 34% | 3% | 3% | 30% | 1.7 / 19 | 37 / 63 / 373 | 20 | 8.4 |
+| From 10 s after a zone was killed | 18% | 22% | 1% | 2% | 57% | 1.3 / 10 | 27 / 32 / 156 | 51 | 4.5 |
+| The same after a cut-off | 20% | 23% | 3% | 2% | 52% | 1.5 / 11 | 29 / 35 / 176 | 58 | 4.4 |
+
+- **The last client machines are last because of steal:** 0.7 to 1.1 cores, against 0.07.
+- **The nodes use 5% more CPU time than those of 0.4,** and the tunnel less, with 12 to 15% fewer packets.
+- **The killed zone was down after 0.85 s, and no node logged a slow peering.** Read p99 still stayed above 1.5 s for 5 s. The remaining storage machines had half an idle core, opened 3,000 connections
+  each in the first second, and dropped 21,000 datagrams in the fifth. Forty nodes were marked slow meanwhile.
+- A profile of one `reckon bench` process at the rate of F is flat: 57% is the kernel, mostly wake-ups, and placement takes 4%.
