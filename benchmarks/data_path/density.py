@@ -2,8 +2,10 @@
 
     PYTHONPATH=tests/cluster python3 -m benchmarks.data_path.density load DIRECTORY --objects N
     PYTHONPATH=tests/cluster python3 -m benchmarks.data_path.density measure DIRECTORY
+    PYTHONPATH=tests/cluster python3 -m benchmarks.data_path.density split DIRECTORY
 
-Loading is separate, because it takes minutes, and 400 bytes of disk for each object.
+Loading is separate, because it takes minutes, and 400 bytes of disk for each object. `split`
+doubles the pgs, and works once for each load.
 """
 
 import argparse
@@ -16,12 +18,13 @@ from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
 
 from benchmarks.data_path.measurement import (
-    CsvPrinter, Load, Row, preload_objects, run_timed_phase,
+    CsvPrinter, Load, Row, preload_objects, read_cpu_us, run_timed_phase,
 )
 from benchmarks.data_path.systems import Reckon, repeat_in_background
 from harness.processes import RECKON, run_command, start_process
 
 KEY_PREFIX = "videos/0001e0a50e27f8d7c917375b6c872f59/hls/1080p/main"
+PG_COUNT = 128
 # About 70% of a checkpoint interval of overwrites.
 REPLAYED_BYTES = 20e6
 CASES = ("get-uncached", "get", "overwrite-uncached", "video-uncached", "video", "restart")
@@ -54,7 +57,7 @@ class DenseNode(Reckon):
                 "--objects", self.count_path.read_text(), "--timeout", "60s"]
 
     def load_objects(self, object_count: int) -> None:
-        run_command(self.program, "pool", "create", "dense", "--replicas", 1, "--pgs", 128,
+        run_command(self.program, "pool", "create", "dense", "--replicas", 1, "--pgs", PG_COUNT,
                     "--config", self.config_path)
         self.count_path.write_text(str(object_count))
         preload_objects(self.make_command("get", concurrency=2048))
@@ -125,11 +128,32 @@ class DenseNode(Reckon):
         return {"serving_s": serving_s, "table_s": time.monotonic() - start_time,
                 "resident_mib": self.read_resident_mib()}
 
+    def measure_read_latency(self) -> Row:
+        command = self.make_command("video", concurrency=1)
+        option_index = command.index("--concurrency")
+        command[option_index:option_index + 2] = ["--rate=2000"]
+        reads = run_timed_phase(self, Load("video", duration_s=8), command)[0]["window"]["read"]
+        return {name: reads[name] for name in ("p99_ms", "max_ms")}
+
+    def measure_split(self, printer: CsvPrinter) -> None:
+        printer.print_row(self.measure_read_latency(), case="before")
+        pid, start_time = self.get_node_pids()[0], time.monotonic()
+        start_cpu_us = read_cpu_us(pid)
+        run_command(self.program, "pool", "set", "dense", "--pgs", 2 * PG_COUNT,
+                    "--config", self.config_path)
+        printer.print_row(self.measure_read_latency(), case="splitting")
+        printer.print_row(self.measure_read_latency(), case="migrating")
+        while self.read_metric('events_total{event="store_pg_migrated"}') < PG_COUNT:
+            time.sleep(0.1)
+        row_count = self.read_metric('events_total{event="store_row_migrated"}')
+        printer.print_row({"rows_per_s": row_count / (time.monotonic() - start_time),
+                           "node_cpu_us": (read_cpu_us(pid) - start_cpu_us) / row_count})
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("action", choices=("load", "measure"))
+    parser.add_argument("action", choices=("load", "measure", "split"))
     parser.add_argument("directory", type=Path)
     parser.add_argument("--program", type=Path, default=RECKON)
     parser.add_argument("--objects", type=int, default=1_500_000)
@@ -146,6 +170,8 @@ def main() -> None:
                 "puts_per_s": options.objects / (time.monotonic() - start_time),
                 "resident_mib": node.read_resident_mib(),
             })
+        if options.action == "split":
+            return node.measure_split(printer)
         for case in options.cases:
             workload, _, suffix = case.partition("-")
             load = Load(workload, concurrency=256, is_cached=not suffix,

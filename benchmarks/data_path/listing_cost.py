@@ -1,5 +1,5 @@
 """Measures the CPU time of a verified listing of 300 keys on many nodes, and its latency while one
-node is paused. Prints CSV.
+node is paused. Then deletes the keys by their prefix. Prints CSV.
 
     PYTHONPATH=build/python:tests/cluster /usr/bin/python3 -m benchmarks.data_path.listing_cost
 """
@@ -95,6 +95,13 @@ async def measure_pool(system: Reckon, pg_count: int, printer: CsvPrinter) -> No
         printer.print_row(row, case="list-paused", pgs=pg_count)
 
 
+def measure_deletion(system: Reckon, pg_count: int) -> Row:
+    start_time = time.monotonic()
+    totals = system.query_json("delete", f"pgs-{pg_count}/title-", "--prefix")
+    assert totals["object_count"] == TITLE_COUNT * SEGMENT_COUNT, totals
+    return {"deletes_per_s": totals["object_count"] / (time.monotonic() - start_time)}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -110,6 +117,7 @@ def main() -> None:
                             "--base-port", options.base_port)
         for pg_count in options.pgs:
             asyncio.run(measure_pool(system, pg_count, printer))
+        printer.print_row(measure_deletion(system, options.pgs[0]), case="delete-prefix")
 
 
 if __name__ == "__main__":

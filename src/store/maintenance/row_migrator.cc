@@ -55,7 +55,10 @@ Task<void> RowMigrator::migrate_next_rows() {
     // Further changes would pause the log, or fill the memory while the disk is full.
     co_await sleep_for(scheduler_, kCheckpointPollInterval);
   } else if (!object_sources.empty()) {
-    co_await migrate_object_range(object_sources.begin()->first);
+    // One pg at a time, because each awaits its last source. The others have only dropped heirs.
+    const auto& heirs = state_.objects.get_state().splits.sources_by_pg;
+    co_await migrate_object_range(heirs.empty() ? object_sources.begin()->first
+                                                : heirs.begin()->second.front());
   } else if (!shards.sources.empty()) {
     co_await migrate_shard_set(shards.sources.begin()->first);
   }
