@@ -32,8 +32,6 @@ Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(
   // A thread moves 2 to 3 GB/s, so 16 exceed a link of 200 Gbit/s.
   runtime->loop_.get_io_threads().set_max_thread_count(
       std::clamp(std::thread::hardware_concurrency() / 2, 3U, 16U));
-  // The large reads in flight, a log write and a send.
-  runtime->loop_.set_max_job_count(10);
   return runtime;
 }
 

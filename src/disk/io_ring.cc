@@ -11,7 +11,7 @@ bool is_final_error(int status) { return status < 0 && status != -EINTR && statu
 
 }  // namespace
 
-Result<std::unique_ptr<IoRing>> IoRing::create_ring(PollingScheduler& scheduler,
+Result<std::unique_ptr<IoRing>> IoRing::create_ring(PollingScheduler& scheduler, RingMode mode,
                                                     unsigned capacity) {
   io_uring ring{};
   if (const int status = io_uring_queue_init(capacity, &ring, 0); status < 0) {
@@ -22,11 +22,11 @@ Result<std::unique_ptr<IoRing>> IoRing::create_ring(PollingScheduler& scheduler,
         status == -ENOMEM ? "raise `ulimit -l` to 40 KiB for each of this user's processes, or"
                           : "if io_uring is forbidden here,");
   }
-  return std::make_unique<IoRing>(scheduler, capacity, ring);
+  return std::make_unique<IoRing>(scheduler, mode, capacity, ring);
 }
 
-IoRing::IoRing(PollingScheduler& scheduler, unsigned capacity, const io_uring& ring)
-    : scheduler_(scheduler), capacity_(capacity), ring_(ring) {
+IoRing::IoRing(PollingScheduler& scheduler, RingMode mode, unsigned capacity, const io_uring& ring)
+    : scheduler_(scheduler), mode_(mode), capacity_(capacity), ring_(ring) {
   scheduler_.watch_descriptor(ring_.ring_fd, [this] { handle_completions(); });
 }
 
@@ -39,9 +39,9 @@ IoRing::~IoRing() {
   io_uring_queue_exit(&ring_);
 }
 
-void IoRing::start_read(RingRead operation) {
+void IoRing::start_operation(RingOperation operation) {
   if (backlog_.empty()) scheduler_.defer(guard_.bind([this] { submit_backlog(); }));
-  backlog_.push_back(std::make_unique<RingRead>(std::move(operation)));
+  backlog_.push_back(std::make_unique<RingOperation>(std::move(operation)));
 }
 
 void IoRing::submit_backlog() {
@@ -50,15 +50,24 @@ void IoRing::submit_backlog() {
     entries.push_back(make_entry(backlog_.front().release()));
   }
   if (entries.empty()) return;
+  if (mode_ == RingMode::KernelWorkers) return submit_entries(entries);
   submitter_.submit([this, entries = std::move(entries)] { submit_entries(entries); });
 }
 
-io_uring_sqe IoRing::make_entry(RingRead* operation) {
+io_uring_sqe IoRing::make_entry(RingOperation* operation) const {
   io_uring_sqe entry{};
   const int number = operation->file->get_number();
   const uint64_t offset = operation->offset + operation->transferred_size;
-  const std::string_view remainder = operation->buffer.view().substr(operation->transferred_size);
-  io_uring_prep_read(&entry, number, const_cast<char*>(remainder.data()), remainder.size(), offset);
+  if (operation->on_read) {
+    const std::string_view remainder = operation->buffer.view().substr(operation->transferred_size);
+    io_uring_prep_read(&entry, number, const_cast<char*>(remainder.data()), remainder.size(),
+                       offset);
+  } else {
+    operation->vectors = make_io_vectors(operation->parts, operation->transferred_size);
+    io_uring_prep_writev2(&entry, number, operation->vectors.data(), operation->vectors.size(),
+                          offset, RWF_DSYNC);
+  }
+  if (mode_ == RingMode::KernelWorkers) io_uring_sqe_set_flags(&entry, IOSQE_ASYNC);
   io_uring_sqe_set_data(&entry, operation);
   return entry;
 }
@@ -75,7 +84,8 @@ std::optional<IoRing::Completion> IoRing::take_completion() {
   io_uring_cqe* entry = nullptr;
   if (io_uring_peek_cqe(&ring_, &entry) != 0) return std::nullopt;
   Completion completion{
-      std::unique_ptr<RingRead>(static_cast<RingRead*>(io_uring_cqe_get_data(entry))), entry->res};
+      std::unique_ptr<RingOperation>(static_cast<RingOperation*>(io_uring_cqe_get_data(entry))),
+      entry->res};
   io_uring_cqe_seen(&ring_, entry);
   --active_count_;
   return completion;
@@ -89,19 +99,27 @@ void IoRing::handle_completions() {
   submit_backlog();
 }
 
-void IoRing::continue_operation(RingRead& operation, int status) {
+void IoRing::continue_operation(RingOperation& operation, int status) {
   if (is_final_error(status)) {
-    return operation.on_done(make_file_error(-status, "read", operation.file->get_path()));
+    const std::string& path = operation.file->get_path();
+    return operation.on_read ? operation.on_read(make_file_error(-status, "read", path))
+                             : operation.on_written(make_file_error(-status, "write", path));
   }
   operation.transferred_size += std::max(status, 0);
-  if (operation.transferred_size < operation.buffer.size() && status != 0) {
-    return start_read(std::move(operation));
+  const bool is_end_of_file = operation.on_read && status == 0;
+  size_t total_size = operation.buffer.size();
+  for (const Bytes& part : operation.parts) total_size += part.size();
+  if (operation.transferred_size < total_size && !is_end_of_file) {
+    start_operation(std::move(operation));
+  } else if (operation.on_read) {
+    operation.on_read(operation.buffer.slice(0, operation.transferred_size));
+  } else {
+    operation.on_written({});
   }
-  operation.on_done(operation.buffer.slice(0, operation.transferred_size));
 }
 
 // Closing a file can wait for the disk, above all if it frees the blocks of a removed one.
-void IoRing::release_operation(std::unique_ptr<RingRead> operation) {
+void IoRing::release_operation(std::unique_ptr<RingOperation> operation) {
   std::shared_ptr<DiskDescriptor> file = std::move(operation->file);
   // Its callback may hold another reference to the file.
   operation.reset();

@@ -10,52 +10,65 @@
 
 namespace reckon {
 
-// A read, which is resubmitted until `buffer` is full or the file ends.
-struct RingRead {
+// A read or a durable write, which is resubmitted until all of its bytes have been transferred.
+struct RingOperation {
   std::shared_ptr<DiskDescriptor> file;
   uint64_t offset = 0;
+  // A read has `buffer` and `on_read`, and a write has `parts` and `on_written`.
   Bytes buffer;
-  Callback<Result<Bytes>> on_done;
+  Callback<Result<Bytes>> on_read;
+  std::vector<Bytes> parts;
+  Callback<Result<void>> on_written;
   size_t transferred_size = 0;
+  // The remainder of `parts`.
+  std::vector<iovec> vectors;
 };
 
-// One io_uring instance for reads. io_uring_enter can wait for room in the device's queue and for
-// file system metadata, so a thread submits them, in batches. Callbacks run on the loop. Not
-// thread-safe.
+// By default the kernel starts an operation inside io_uring_enter, which then waits for room in the
+// device's queue, for file system metadata and, on XFS, for the flush. This says who waits instead
+// of the loop.
+enum class RingMode : uint8_t {
+  // One kernel thread for each operation in flight.
+  KernelWorkers,
+  // One thread that starts all operations, in batches. That costs less CPU for many small reads.
+  SubmitterThread,
+};
+
+// One io_uring instance. Callbacks run on the loop. Not thread-safe.
 class IoRing {
  public:
   // Operations beyond `capacity` wait in a backlog, which the callers' admission control bounds.
-  static Result<std::unique_ptr<IoRing>> create_ring(PollingScheduler& scheduler,
+  static Result<std::unique_ptr<IoRing>> create_ring(PollingScheduler& scheduler, RingMode mode,
                                                      unsigned capacity);
 
-  IoRing(PollingScheduler& scheduler, unsigned capacity, const io_uring& ring);
+  IoRing(PollingScheduler& scheduler, RingMode mode, unsigned capacity, const io_uring& ring);
   // Waits for the operations in the kernel, which use memory that this object owns.
   ~IoRing();
 
-  // The read is submitted at the end of the loop iteration.
-  void start_read(RingRead operation);
-  bool is_idle() const { return active_count_ == 0 && backlog_.empty(); }
+  // The operation is submitted at the end of the loop iteration, or by submit_backlog().
+  void start_operation(RingOperation operation);
+  void submit_backlog();
 
  private:
   struct Completion {
-    std::unique_ptr<RingRead> operation;
+    std::unique_ptr<RingOperation> operation;
     int status = 0;
   };
 
-  void submit_backlog();
-  static io_uring_sqe make_entry(RingRead* operation);
+  io_uring_sqe make_entry(RingOperation* operation) const;
   void submit_entries(const std::vector<io_uring_sqe>& entries);
   std::optional<Completion> take_completion();
   void handle_completions();
-  void continue_operation(RingRead& operation, int status);
-  void release_operation(std::unique_ptr<RingRead> operation);
+  void continue_operation(RingOperation& operation, int status);
+  void release_operation(std::unique_ptr<RingOperation> operation);
 
   PollingScheduler& scheduler_;
+  const RingMode mode_;
   const unsigned capacity_;
-  // Only `submitter_` uses the submission queue.
+  // With RingMode::SubmitterThread, only that thread uses the submission queue.
   io_uring ring_;
   unsigned active_count_ = 0;
-  std::deque<std::unique_ptr<RingRead>> backlog_;
+  std::deque<std::unique_ptr<RingOperation>> backlog_;
   net::ThreadPool submitter_{net::ThreadPool::Serial()};
   LifetimeGuard guard_;
 };

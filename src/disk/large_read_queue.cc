@@ -14,18 +14,20 @@ void LargeReadQueue::start_next_read() {
   ++active_count_;
   std::shared_ptr<char[]> memory = buffer_pool_.allocate_buffer(read.size);
   const std::string_view view(memory.get(), read.size);
-  threads_.start_operation(
-      [file = std::move(read.file), offset = read.offset, inspect = std::move(read.inspect),
-       buffer = Bytes(std::move(memory), view)]() mutable {
-        Result<Bytes> data = file->fill_buffer(offset, buffer);
-        if (data && inspect) inspect(*data);
-        return data;
-      },
-      [this, on_done = std::move(read.on_done)](Result<Bytes> data) mutable {
-        --active_count_;
-        start_next_read();
-        on_done(std::move(data));
-      });
+  auto finish = guard_.bind([this, on_done = std::move(read.on_done)](Result<Bytes> data) mutable {
+    --active_count_;
+    start_next_read();
+    on_done(std::move(data));
+  });
+  threads_.submit([&scheduler = scheduler_, read = std::move(read),
+                   buffer = Bytes(std::move(memory), view), finish = std::move(finish)]() mutable {
+    // This thread releases the file, because closing one can wait for the disk.
+    Result<Bytes> data = std::exchange(read.file, nullptr)->fill_buffer(read.offset, buffer);
+    if (data && read.inspect) read.inspect(*data);
+    scheduler.post([data = std::move(data), finish = std::move(finish)]() mutable {
+      finish(std::move(data));
+    });
+  });
 }
 
 }  // namespace reckon

@@ -4,15 +4,16 @@
 
 #include "common/units.h"
 #include "disk/disk_descriptor.h"
-#include "disk/disk_threads.h"
+#include "net/thread_pool.h"
 #include "runtime/buffer_pool.h"
+#include "runtime/descriptor_poller.h"
 
 namespace reckon {
 
 // From this size, copying and verifying the data of a read costs more than a thread handoff.
 inline constexpr size_t kMinLargeReadSize = 256 * kKiB;
 
-// Performs large reads outside the loop, on a thread that also makes the first pass over the data.
+// Performs large reads on threads of its own, which also make the first pass over the data.
 class LargeReadQueue {
  public:
   struct Read {
@@ -25,7 +26,7 @@ class LargeReadQueue {
   };
 
   explicit LargeReadQueue(PollingScheduler& scheduler)
-      : buffer_pool_(scheduler), threads_(scheduler, kMaxActiveCount) {}
+      : scheduler_(scheduler), buffer_pool_(scheduler) {}
 
   // The callers' admission control bounds the reads that wait. Those have no buffer yet.
   void start_read(Read read);
@@ -36,10 +37,12 @@ class LargeReadQueue {
 
   void start_next_read();
 
+  PollingScheduler& scheduler_;
   BufferPool buffer_pool_;
   std::deque<Read> backlog_;
   size_t active_count_ = 0;
-  DiskThreads threads_;
+  net::ThreadPool threads_{kMaxActiveCount};
+  LifetimeGuard guard_;
 };
 
 }  // namespace reckon

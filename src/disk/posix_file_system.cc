@@ -10,7 +10,6 @@
 #include "disk/directory_quota.h"
 #include "disk/disk_descriptor.h"
 #include "disk/disk_queue.h"
-#include "disk/disk_threads.h"
 #include "disk/large_read_queue.h"
 #include "disk/page_cache_admission.h"
 #include "net/descriptor_limit.h"
@@ -18,16 +17,12 @@
 namespace reckon {
 namespace {
 
-// Each file has one write in flight, and a node writes to at most three files in this way.
-constexpr size_t kMaxWriterCount = 4;
-
 class PosixFile final : public File {
  public:
-  PosixFile(DiskQueue& queue, LargeReadQueue& large_reads, DiskThreads& writers,
-            PageCacheAdmission& admission, std::shared_ptr<DiskDescriptor> descriptor)
+  PosixFile(DiskQueue& queue, LargeReadQueue& large_reads, PageCacheAdmission& admission,
+            std::shared_ptr<DiskDescriptor> descriptor)
       : queue_(queue),
         large_reads_(large_reads),
-        writers_(writers),
         admission_(admission),
         descriptor_(std::move(descriptor)) {}
   ~PosixFile() override { retained_descriptor_count -= retained_direct_descriptor_ != nullptr; }
@@ -86,7 +81,7 @@ class PosixFile final : public File {
   }
 
   void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
-    start_durable_write(descriptor_, offset, {std::move(data)}, std::move(on_done));
+    queue_.start_durable_write(descriptor_, offset, {std::move(data)}, std::move(on_done));
   }
 
   void write_uncached_async(uint64_t offset, std::vector<Bytes> parts,
@@ -95,22 +90,12 @@ class PosixFile final : public File {
     for (const Bytes& part : parts) {
       alignment_bits |= part.size() | reinterpret_cast<uintptr_t>(part.data());
     }
-    start_durable_write(alignment_bits % kSectorSize == 0 ? open_direct_descriptor() : descriptor_,
-                        offset, std::move(parts), std::move(on_done));
+    queue_.start_durable_write(
+        alignment_bits % kSectorSize == 0 ? open_direct_descriptor() : descriptor_, offset,
+        std::move(parts), std::move(on_done));
   }
 
  private:
-  void start_durable_write(std::shared_ptr<DiskDescriptor> file, uint64_t offset,
-                           std::vector<Bytes> parts, Callback<Result<void>> on_done) {
-    static bool x = getenv("X_NULL");
-    if (x && parts.size() > 1) parts.resize(1);  // X
-    writers_.start_operation(
-        [file = std::move(file), offset, parts = std::move(parts)] {
-          return file->write_parts(offset, parts, RWF_DSYNC);
-        },
-        std::move(on_done));
-  }
-
   bool should_use_page_cache(uint64_t offset, size_t size) {
     if (descriptor_->has_uncached_pages(offset, size)) {
       return admission_.record_miss(absl::HashOf(descriptor_->get_path(), offset));
@@ -155,7 +140,6 @@ class PosixFile final : public File {
 
   DiskQueue& queue_;
   LargeReadQueue& large_reads_;
-  DiskThreads& writers_;
   PageCacheAdmission& admission_;
   std::shared_ptr<DiskDescriptor> descriptor_;
   // Shared by the direct operations in progress, so that a backlog cannot exhaust the descriptors.
@@ -168,10 +152,7 @@ class PosixFileSystem final : public FileSystem {
  public:
   PosixFileSystem(PollingScheduler& scheduler, std::shared_ptr<DiskDescriptor> directory,
                   std::unique_ptr<DiskQueue> queue)
-      : directory_(std::move(directory)),
-        large_reads_(scheduler),
-        queue_(std::move(queue)),
-        writers_(scheduler, kMaxWriterCount) {}
+      : directory_(std::move(directory)), large_reads_(scheduler), queue_(std::move(queue)) {}
 
   Result<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
     const int flags = O_RDWR | (mode == OpenMode::CreateIfAbsent ? O_CREAT : 0);
@@ -183,8 +164,7 @@ class PosixFileSystem final : public FileSystem {
     ::posix_fadvise((*descriptor)->get_number(), 0, 0, POSIX_FADV_RANDOM);
     // A cached read on the loop would otherwise wait for the journal to record its access time.
     ::fcntl((*descriptor)->get_number(), F_SETFL, O_NOATIME);
-    return std::make_shared<PosixFile>(*queue_, large_reads_, writers_, admission_,
-                                       std::move(*descriptor));
+    return std::make_shared<PosixFile>(*queue_, large_reads_, admission_, std::move(*descriptor));
   }
 
   Result<std::vector<std::string>> list_files() override {
@@ -246,9 +226,8 @@ class PosixFileSystem final : public FileSystem {
   PageCacheAdmission admission_;
   DirectoryQuota quota_{*directory_};
   LargeReadQueue large_reads_;
-  std::unique_ptr<DiskQueue> queue_;
   // Destroyed first, so that no write is in flight when the lock is released.
-  DiskThreads writers_;
+  std::unique_ptr<DiskQueue> queue_;
 };
 
 // Creates the absolute path `directory` and its missing ancestors, durably.

@@ -1,3 +1,5 @@
+#include <sys/uio.h>
+
 #include "disk/disk_queue.h"
 #include "runtime/background.h"
 
@@ -16,6 +18,16 @@ class ThreadQueue final : public DiskQueue {
         scheduler_,
         [file = std::move(file), offset, size]() mutable {
           return std::exchange(file, nullptr)->read_range(offset, size);
+        },
+        std::move(on_done));
+  }
+
+  void start_durable_write(std::shared_ptr<DiskDescriptor> file, uint64_t offset,
+                           std::vector<Bytes> parts, Callback<Result<void>> on_done) override {
+    compute_in_background(
+        scheduler_,
+        [file = std::move(file), offset, parts = std::move(parts)]() mutable {
+          return std::exchange(file, nullptr)->write_parts(offset, parts, RWF_DSYNC);
         },
         std::move(on_done));
   }

@@ -9,7 +9,7 @@ namespace reckon::net {
 class BusyDetector {
  public:
   // Long enough that a single large frame does not make an idle loop busy.
-  static inline const Duration kTimeConstant = 1ms * (getenv("X_TC") ? atoi(getenv("X_TC")) : 4); //X
+  static constexpr Duration kTimeConstant = 4ms;
   // The handoffs lower the utilization, which must not end them at once.
   static constexpr Duration kHoldDuration = 200ms;
 
@@ -24,16 +24,16 @@ class BusyDetector {
     return time < hold_end_time_;
   }
 
-  double get_utilization(MonotonicTime time) const {
-    return 1 - (1 - utilization_) * get_weight(time - last_wait_end_time_);
-  }
-
  private:
-  static inline const double kMaxIdleUtilization = getenv("X_B") ? atof(getenv("X_B")) : 0.5; //X
+  static constexpr double kMaxIdleUtilization = 0.5;
 
   // Of the history that precedes the last `duration`.
   static double get_weight(Duration duration) {
     return 1.0 * kTimeConstant / (kTimeConstant + duration);
+  }
+
+  double get_utilization(MonotonicTime time) const {
+    return 1 - (1 - utilization_) * get_weight(time - last_wait_end_time_);
   }
 
   // A moving mean of the share of the time in which the loop did not wait for events.

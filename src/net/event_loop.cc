@@ -17,12 +17,6 @@ constexpr Duration kMaxDispatchDuration = 2ms;
 // Bounds a chain of deferred callbacks, each deferring the next, within one iteration.
 constexpr int kMaxDeferredRoundCount = 8;
 
-// A busier loop would nearly always wake another thread for its next event, and lose its CPU cache.
-static const double kMaxJobUtilization = getenv("X_J") ? atof(getenv("X_J")) : 0.6; //X
-
-// The loop whose job this thread is running.
-thread_local const EventLoop* job_loop = nullptr;
-
 // An eventfd. It is never closed, because a signal handler may run on any thread at any time.
 std::atomic<int> signal_descriptor = -1;
 
@@ -59,10 +53,9 @@ EventLoop::EventLoop(size_t max_background_thread_count)
 }
 
 Result<void> EventLoop::run() {
-  end_turn();
-  loop_threads_.run_turns();
-  begin_turn();
-  if (Callback<> job = std::exchange(next_job_, nullptr); job && !has_failed()) job();
+  do {
+    run_iteration();
+  } while (!has_failed() && !is_stop_requested_.exchange(false));
   // A callback posted before stop() runs, even if the last poll preceded both calls.
   run_posted_callbacks();
   background_threads_.wait_until_idle();
@@ -75,55 +68,10 @@ void EventLoop::run_until(absl::FunctionRef<bool()> is_done) {
   while (!has_failed() && !is_done()) run_iteration();
 }
 
-net::LoopThreads::TurnEnd EventLoop::run_turn() {
-  begin_turn();
-  // The posts of this thread's job have caused no event.
-  run_iteration(/*may_block=*/false);
-  while (!has_failed() && !is_stop_requested_.exchange(false)) {
-    // An idle loop is released while jobs run, so that their threads can take it back.
-    if (next_job_ ||
-        (loop_threads_.has_jobs() && !has_pending_work() && !poller_.poll(/*may_block=*/false))) {
-      if (has_pending_work()) post_wakeup();
-      arm_timer_descriptor();
-      end_turn();
-      if (!next_job_) return {};
-      return {.job = [this, job = std::exchange(next_job_, nullptr)]() mutable {
-        job_loop = this;
-        job();
-        job_loop = nullptr;
-      }};
-    }
-    run_iteration(/*may_block=*/!loop_threads_.has_jobs());
-  }
-  end_turn();
-  return {.is_final = true};
-}
-
-void EventLoop::begin_turn() {
-  cpu_time_offset_ -= PollingScheduler::get_cpu_time();
-  const MonotonicTime time = get_time();
-  spin_policy_.record_wait(time - turn_end_time_);
-  busy_detector_.record_wait(turn_end_time_, time);
-}
-
-void EventLoop::end_turn() {
-  cpu_time_offset_ += PollingScheduler::get_cpu_time();
-  turn_end_time_ = get_time();
-}
-
-bool EventLoop::can_run_job() {
-  return !next_job_ && busy_detector_.get_utilization(get_time()) < kMaxJobUtilization &&
-         loop_threads_.reserve_thread();
-}
-
-bool EventLoop::has_pending_work() const {
-  return !deferred_callbacks_.empty() || !output_callbacks_.empty() ||
-         poller_.has_undispatched_events();
-}
-
-void EventLoop::run_iteration(bool may_block) {
-  if (may_block && deferred_callbacks_.empty() && output_callbacks_.empty() &&
-      !is_stop_requested_ && !has_failed()) {
+void EventLoop::run_iteration() {
+  const bool may_block = deferred_callbacks_.empty() && output_callbacks_.empty() &&
+                         !is_stop_requested_ && !has_failed();
+  if (may_block) {
     wait_for_events();
   } else {
     poller_.poll(/*may_block=*/false);
@@ -208,7 +156,6 @@ void EventLoop::run_posted_callbacks() {
   {
     const std::lock_guard lock(posted_mutex_);
     callbacks.swap(posted_callbacks_);
-    is_wakeup_posted_ = false;
     if (has_posted_allocation_failure_) stop_with_error(make_allocation_error());
   }
   run_callbacks(callbacks);
@@ -223,9 +170,8 @@ void EventLoop::stop() {
 
 void EventLoop::post(Callback<> callback) {
   std::unique_lock lock(posted_mutex_);
+  const bool needs_wakeup = posted_callbacks_.empty();
   posted_callbacks_.push_back(std::move(callback));
-  // After a job, its thread takes the loop or wakes it.
-  const bool needs_wakeup = job_loop != this && !std::exchange(is_wakeup_posted_, true);
   lock.unlock();
   if (needs_wakeup) ::eventfd_write(wakeup_descriptor_.get(), 1);
 }
@@ -275,10 +221,6 @@ MonotonicTime EventLoop::get_time() const {
 }
 
 WallTime EventLoop::get_wall_time() const { return std::chrono::system_clock::now(); }
-
-Duration EventLoop::get_cpu_time() const {
-  return cpu_time_offset_ + PollingScheduler::get_cpu_time();
-}
 
 uint64_t EventLoop::generate_random() { return random_generator_(); }
 

@@ -10,7 +10,6 @@
 #include "common/file_descriptor.h"
 #include "net/busy_detector.h"
 #include "net/io_thread_pool.h"
-#include "net/loop_threads.h"
 #include "net/poller.h"
 #include "net/spin_policy.h"
 #include "net/thread_pool.h"
@@ -24,8 +23,7 @@ namespace reckon {
 // loop; it must outlive them.
 //
 // Only stop() and the post methods are thread-safe. Call the other methods from a callback, or
-// while run() is not executing. Callbacks never run concurrently, but after set_max_job_count() they
-// may run on different threads.
+// while run() is not executing.
 class EventLoop final : public PollingScheduler {
  public:
   using Priority = net::Poller::Priority;
@@ -47,11 +45,6 @@ class EventLoop final : public PollingScheduler {
   void stop();
 
   void post(Callback<> callback) override;
-
-  // Allows this many calls of run_job() at a time during run(), which starts a thread for each.
-  void set_max_job_count(size_t count) { loop_threads_.set_max_job_count(count); }
-  bool can_run_job() override;
-  void run_job(Callback<> job) override { next_job_ = std::move(job); }
 
   // Ends the loop's wait for events, so that run_until() evaluates `is_done`. Allocates nothing.
   void post_wakeup() const;
@@ -93,8 +86,6 @@ class EventLoop final : public PollingScheduler {
 
   MonotonicTime get_time() const override;
   WallTime get_wall_time() const override;
-  // Covers the turns of all threads, and no job.
-  Duration get_cpu_time() const override;
   uint64_t generate_random() override;
   TimerId start_timer(Duration delay, Callback<> callback) override;
   void cancel_timer(TimerId id) override;
@@ -103,11 +94,7 @@ class EventLoop final : public PollingScheduler {
   void stop_with_error(Error error) override;
 
  private:
-  net::LoopThreads::TurnEnd run_turn();
-  void begin_turn();
-  void end_turn();
-  bool has_pending_work() const;
-  void run_iteration(bool may_block = true);
+  void run_iteration();
   void dispatch_descriptors();
   void run_expired_timers();
   // Empties `callbacks` and runs them. Callbacks that they add stay in it.
@@ -130,24 +117,16 @@ class EventLoop final : public PollingScheduler {
   std::vector<Callback<>> running_callbacks_;
   std::mt19937_64 random_generator_;
   std::optional<Error> error_;
-  Callback<> next_job_;
-  MonotonicTime turn_end_time_;
-  // The CPU time of the loop, less that of the current thread during a turn.
-  Duration cpu_time_offset_{};
 
   std::atomic<bool> is_stop_requested_ = false;
   FileDescriptor wakeup_descriptor_;
   std::mutex posted_mutex_;
   std::vector<Callback<>> posted_callbacks_;
-  // Whether the loop will wake for `posted_callbacks_`.
-  bool is_wakeup_posted_ = false;
   bool has_posted_allocation_failure_ = false;
 
   // Declared last, because their threads use the members above.
-  net::LoopThreads loop_threads_{{poller_.get_descriptor_number(), [this] { return run_turn(); },
-                                  [this] { post_wakeup(); }}};
   net::ThreadPool background_threads_;
-  net::IoThreadPool io_threads_{[this] { post_allocation_failure(); }, this};
+  net::IoThreadPool io_threads_{[this] { post_allocation_failure(); }};
 };
 
 }  // namespace reckon

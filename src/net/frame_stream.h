@@ -66,8 +66,6 @@ class FrameStream {
                          std::function<void()> on_progress);
   // Requires has_io_threads(). `inspectors` must outlive the stream.
   void offload_large_frames(const FrameInspectors& inspectors);
-  // Requires has_io_threads() and an established session.
-  void offload_queued_frames();
   // After an error the stream must be closed.
   Result<void> check_io_threads();
 
@@ -81,8 +79,6 @@ class FrameStream {
   TlsSession& get_session() { return session_; }
   const TlsSession& get_session() const { return session_; }
   size_t get_queued_size() const;
-  // Omits the frames that the I/O threads have.
-  size_t get_unflushed_size() const { return encoder_.get_queued_size(); }
   // Returns whether only a part of a frame has arrived.
   bool has_partial_frame() const;
   // The size of that frame's body, and about the count of its bytes that have not arrived.

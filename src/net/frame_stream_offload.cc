@@ -52,16 +52,13 @@ void FrameStream::offload_large_frames(const FrameInspectors& inspectors) {
     offload_->is_receiving = true;
     offload_->threads.start_steps(offload_->socket_id, Direction::Receive);
   }
-  if (has_large_output()) offload_queued_frames();
-}
-
-void FrameStream::offload_queued_frames() {
-  if (pass_frames_to_io_threads()) return;
-  has_queued_large_frame_ = false;
-  offload_->queued_size = encoder_.get_queued_size();
-  offload_->encoder = std::exchange(encoder_, {});
-  offload_->is_sending = true;
-  offload_->threads.start_steps(offload_->socket_id, Direction::Send);
+  if (has_large_output() && !pass_frames_to_io_threads()) {
+    has_queued_large_frame_ = false;
+    offload_->queued_size = encoder_.get_queued_size();
+    offload_->encoder = std::exchange(encoder_, {});
+    offload_->is_sending = true;
+    offload_->threads.start_steps(offload_->socket_id, Direction::Send);
+  }
 }
 
 bool FrameStream::pass_frames_to_io_threads() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <chrono>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -11,14 +10,13 @@
 
 #include "common/fair_queue.h"
 #include "common/file_descriptor.h"
-#include "runtime/descriptor_poller.h"
+#include "runtime/callback.h"
 
 namespace reckon::net {
 
 // Threads that wait for sockets and move their bytes in bounded steps. Any thread runs any step, so
 // the load is balanced, and the two directions of a socket run concurrently. The pool has no thread
-// or descriptor before its first socket. A sleep and its wakeup cost as much as a step, so the pool
-// uses the fewest threads that keep up with the load, and the others are parked.
+// or descriptor before its first socket, and starts another thread only when a step finds all busy.
 // One thread calls the methods. See journal/io-threads.md.
 class IoThreadPool {
  public:
@@ -36,9 +34,8 @@ class IoThreadPool {
   };
 
   // A thread that runs out of memory calls `on_allocation_failure`, and all threads exit.
-  // If `scheduler` is not null, the first steps may be its jobs.
-  explicit IoThreadPool(Callback<> on_allocation_failure, PollingScheduler* scheduler = nullptr)
-      : on_allocation_failure_(std::move(on_allocation_failure)), scheduler_(scheduler) {}
+  explicit IoThreadPool(Callback<> on_allocation_failure)
+      : on_allocation_failure_(std::move(on_allocation_failure)) {}
   ~IoThreadPool();
 
   void set_max_thread_count(size_t count);
@@ -73,31 +70,21 @@ class IoThreadPool {
   // All of these require `mutex_`. Those with a `lock` release it temporarily.
   bool start_first_thread();
   void start_thread();
-  size_t count_active_threads() const { return threads_.size() - parked_thread_count_; }
-  void update_load();
-  void activate_thread();
-  void park_thread(std::unique_lock<std::mutex>& lock);
   Socket* find_socket(SocketId id);
   void watch_socket(SocketId id, Socket& socket);
   void enqueue_step(QueuedStep step, Socket& socket);
   void poll_sockets(std::unique_lock<std::mutex>& lock);
   void run_next_step(std::unique_lock<std::mutex>& lock);
-  // Returns whether the direction needs another step at once.
-  bool run_step(QueuedStep step, Socket& socket, std::unique_lock<std::mutex>& lock,
-                bool needs_wakeup);
 
-  void run_first_steps(QueuedStep step);
   void run_thread();
   void wake_thread() const;
 
   Callback<> on_allocation_failure_;
-  PollingScheduler* scheduler_;
   FileDescriptor epoll_descriptor_;
   FileDescriptor wakeup_descriptor_;
 
   std::mutex mutex_;
   std::condition_variable step_ended_;
-  std::condition_variable thread_unparked_;
   size_t max_thread_count_ = 3;
   SocketId last_socket_id_ = 0;
   // The threads use it after add_socket() has thrown, which would corrupt an Abseil container.
@@ -106,12 +93,6 @@ class IoThreadPool {
   FairQueue<QueuedStep> steps_;
   // The threads that are starting or are blocked in epoll_wait().
   size_t idle_thread_count_ = 0;
-  size_t parked_thread_count_ = 0;
-  // This many parked threads may resume. They already count as active and idle.
-  size_t unparked_thread_count_ = 0;
-  // A moving mean of the count of threads that are neither idle nor parked.
-  double load_ = 0;
-  std::chrono::steady_clock::time_point load_time_;
   bool is_stopping_ = false;
   std::vector<std::thread> threads_;
 };

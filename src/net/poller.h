@@ -39,10 +39,6 @@ class Poller {
   // Returns whether the last collection may have omitted a ready descriptor.
   bool was_batch_full() const { return all_.is_full; }
 
-  bool has_undispatched_events() const { return !all_.ready_events.empty(); }
-  // Readable while any descriptor is ready.
-  int get_descriptor_number() const { return all_.descriptor.get(); }
-
   // Runs the callback of the next ready descriptor with `priority`. Returns false if there is none.
   bool dispatch_next(Priority priority);
 

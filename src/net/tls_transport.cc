@@ -144,7 +144,7 @@ void TlsTransport::send(ConnectionId id, Frame frame) {
 }
 
 void TlsTransport::flush_small_frames(Connection& connection) {
-  const size_t queued_size = connection.stream.get_unflushed_size();
+  const size_t queued_size = connection.stream.get_queued_size();
   if (queued_size >= kEarlyFlushSize && queued_size < 2 * kEarlyFlushSize &&
       connection.state == State::Established &&
       connection.stream.get_session().get_channel() == Channel::Data &&
@@ -414,11 +414,7 @@ void TlsTransport::deliver_frame(Connection& connection, Frame&& frame) {
 void TlsTransport::flush_connection(Connection& connection) {
   if (connection.state == State::Closed || loop_.has_failed()) return;
   connections_.mark_used(connection);
-  if (should_offload(connection)) {
-    if (attach_io_threads(connection)) connection.stream.offload_large_frames(inspectors_);
-  } else if (should_offload_small_frames(connection) && attach_io_threads(connection)) {
-    connection.stream.offload_queued_frames();
-  }
+  if (should_offload(connection)) offload_large_frames(connection);
   if (const Result<void> result = connection.stream.flush(); !result) {
     return close_connection(connection, result.error());
   }
@@ -499,24 +495,14 @@ bool TlsTransport::should_offload(const Connection& connection) const {
     return false;
   }
   loop_.record_large_frame();
-  static bool x = getenv("X_NOOFF"); if (x && listener_) return false; //X
   return loop_.detect_busy_loop() &&
          ((listener_ && stream.has_large_input()) || connection.unanswered_count > 1 ||
           !bulk_queue_.is_empty() ||
           counters_.queued_bytes >= std::min(stream.get_queued_size(), kMiB) + kMinBulkSize);
 }
 
-// Encrypting and sending its replies is a third of the work of a saturated server.
-bool TlsTransport::should_offload_small_frames(const Connection& connection) const {
-  static const size_t x = getenv("X_SMALL") ? atoi(getenv("X_SMALL")) : 32768; //X
-  return listener_ && !connection.stream.has_large_frame() &&
-         connection.stream.get_unflushed_size() >= x &&
-         connection.state == State::Established && !connection.is_control() &&
-         loop_.detect_busy_loop();
-}
-
 // If the process cannot start a thread, the loop keeps the frames.
-bool TlsTransport::attach_io_threads(Connection& connection) {
+void TlsTransport::offload_large_frames(Connection& connection) {
   const auto report_progress = [this, id = connection.id] {
     try {
       loop_.post(guard_.bind([this, id] { handle_io_thread_progress(id); }));
@@ -525,8 +511,10 @@ bool TlsTransport::attach_io_threads(Connection& connection) {
     }
   };
   net::FrameStream& stream = connection.stream;
-  return stream.has_io_threads() ||
-         stream.attach_io_threads(loop_.get_io_threads(), get_share(connection), report_progress);
+  if (stream.has_io_threads() ||
+      stream.attach_io_threads(loop_.get_io_threads(), get_share(connection), report_progress)) {
+    stream.offload_large_frames(inspectors_);
+  }
 }
 
 void TlsTransport::handle_io_thread_progress(ConnectionId id) {

@@ -89,8 +89,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void schedule_bulk_step(Connection& connection);
   void run_bulk_steps();
   bool should_offload(const Connection& connection) const;
-  bool should_offload_small_frames(const Connection& connection) const;
-  bool attach_io_threads(Connection& connection);
+  void offload_large_frames(Connection& connection);
   void handle_io_thread_progress(ConnectionId id);
 
   void close_for_eviction(Connection& connection);

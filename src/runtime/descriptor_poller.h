@@ -9,7 +9,7 @@ namespace reckon {
 // A scheduler that also waits on file descriptors. Only production I/O code uses it.
 class PollingScheduler : public Scheduler {
  public:
-  Duration get_cpu_time() const override {
+  Duration get_cpu_time() const final {
     timespec time{};
     ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
@@ -22,13 +22,6 @@ class PollingScheduler : public Scheduler {
 
   // Thread-safe. Runs `callback` on the loop's thread. Callbacks from one thread run in order.
   virtual void post(Callback<> callback) = 0;
-
-  // Returns whether run_job() may be called now.
-  virtual bool can_run_job() = 0;
-  // Runs `job` on this thread after the current iteration, while another thread serves any events.
-  // That saves the two wakeups of a handoff. Like work on any other thread, `job` may block, and
-  // reaches the loop only through post(). Its callbacks may wait until it has returned.
-  virtual void run_job(Callback<> job) = 0;
 };
 
 }  // namespace reckon

@@ -24,14 +24,6 @@ uint64_t compute_checksum(const Bytes& encoding) {
   return XXH3_64bits(encoding.data(), encoding.size());
 }
 
-// An object is too short for the processor to detect the sequential access in time.
-void prefetch_bytes(const Bytes& bytes) {
-  constexpr size_t kCacheLineSize = 64;
-  for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) {
-    __builtin_prefetch(bytes.data() + offset);
-  }
-}
-
 }  // namespace
 
 bool ObjectCache::has_object(PgId pg, std::string_view key) const {
@@ -43,8 +35,6 @@ std::optional<StoredObject> ObjectCache::find_object(PgId pg, std::string_view k
   const auto position = entries_.find(hash_key(pg, key));
   if (position == entries_.end() || position->second.encoding.empty()) return std::nullopt;
   Entry& entry = position->second;
-  static const bool x = getenv("X_NOPF"); if (!x) //X
-  prefetch_bytes(entry.encoding);
   if (compute_checksum(entry.encoding) != entry.checksum) {
     RECKON_COUNT_EVENT("store_cached_object_damaged");
     set_encoding(entry, {});
