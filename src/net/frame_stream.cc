@@ -13,8 +13,8 @@ namespace {
 
 // The most that one connection reads or writes before the others are served.
 constexpr size_t kBatchSize = 128 * kKiB;
-// More than the headers, content types and tags of the full records in a batch.
-constexpr size_t kRecordOverheadAllowance = 256;
+// More than the header, content type and tag of the two or three records that end a frame.
+constexpr size_t kRecordOverheadAllowance = 128;
 // Bounds the replies that asynchronous reads can add to a queue that is already congested.
 constexpr size_t kMaxUnansweredCount = 8;
 // This much unsent ciphertext, such as a client's Finished message, shares a write with new frames.
@@ -121,12 +121,14 @@ Result<void> FrameStream::write_ciphertext(std::string_view ciphertext) {
   return {};
 }
 
-// Around large frames, the loop reads only a frame's first record, and leaves the rest to a thread.
+// Around large frames, the loop reads only a frame's first record, and all but the last records are
+// decrypted directly into the body.
 size_t FrameStream::choose_read_size() const {
   if (!offload_ || decoder_.get_body_size() < kMinBulkSize) return kBatchSize;
+  constexpr size_t kRecordSize = TlsSession::kMaxRecordSize;
   const size_t missing_size = decoder_.get_missing_body().size();
-  return std::min(kBatchSize, (missing_size > 0 ? missing_size : TlsSession::kMaxRecordSize) +
-                                  kRecordOverheadAllowance);
+  if (missing_size >= 2 * kRecordSize) return std::min(kBatchSize, missing_size - kRecordSize);
+  return (missing_size > 0 ? missing_size : kRecordSize) + kRecordOverheadAllowance;
 }
 
 Result<std::string_view> FrameStream::read_plaintext() {
@@ -140,15 +142,16 @@ Result<std::string_view> FrameStream::read_plaintext() {
   was_last_read_full_ = ciphertext.size() == max_size;
   counters_.received_bytes += ciphertext.size();
 
-  // The cipher would wait for each cache line of the body, which a copy overwrites without a load.
-  const Result<size_t> plaintext_size =
-      session_.is_established()
-          ? session_.decrypt_records(ciphertext, buffers.plaintext)
-          : session_.decrypt(ciphertext, buffers.plaintext, unsent_ciphertext_);
-  RECKON_RETURN_IF_ERROR(plaintext_size);
-  const std::string_view plaintext(buffers.plaintext.data(), *plaintext_size);
   const std::span<char> body = decoder_.get_missing_body();
-  const size_t body_size = plaintext.copy(body.data(), body.size());
+  const bool fits_in_body = body.size() >= ciphertext.size() + TlsSession::kMaxRecordSize;
+  const std::span<char> output = fits_in_body ? body : buffers.plaintext;
+  const Result<size_t> plaintext_size =
+      session_.is_established() ? session_.decrypt_records(ciphertext, output)
+                                : session_.decrypt(ciphertext, output, unsent_ciphertext_);
+  RECKON_RETURN_IF_ERROR(plaintext_size);
+  const std::string_view plaintext(output.data(), *plaintext_size);
+  const size_t body_size =
+      fits_in_body ? plaintext.size() : plaintext.copy(body.data(), body.size());
   decoder_.advance_body(body_size);
   return plaintext.substr(body_size);
 }
