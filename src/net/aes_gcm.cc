@@ -37,6 +37,8 @@ GcmFunctions select_gcm_functions() {
   init_mb_mgr_auto(manager.get(), &architecture);
   RECKON_ASSERT(architecture >= IMB_ARCH_SSE,
                 "the processor lacks the AES-NI, PCLMULQDQ or SSE4.2 instructions");
+  // The AVX code needs fewer carry-less multiplications, which are slow on AMD processors.
+  if (architecture == IMB_ARCH_AVX2 && __builtin_cpu_is("amd")) init_mb_mgr_avx(manager.get());
   return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
 }
 
