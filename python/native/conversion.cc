@@ -111,8 +111,9 @@ Metadata parse_metadata(py::handle mapping) {
 
 Bytes copy_buffer(const py::buffer& buffer) {
   const py::buffer_info info = buffer.request();
-  return Bytes::copy_from(
-      {static_cast<const char*>(info.ptr), static_cast<size_t>(info.size * info.itemsize)});
+  const std::string_view data(static_cast<const char*>(info.ptr), info.size * info.itemsize);
+  return Bytes::create(data.size(),
+                       [&](char* destination) { copy_to_new_buffer(data, destination); });
 }
 
 py::object convert_text(std::string_view text) {
