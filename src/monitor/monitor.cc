@@ -6,7 +6,6 @@
 #include "monitor/admin/key_users.h"
 #include "monitor/leader_router.h"
 #include "monitor/liveness/heartbeat_service.h"
-#include "monitor/liveness/leader_clock.h"
 #include "monitor/liveness/monitor_registration.h"
 #include "monitor/state/map_publisher.h"
 #include "monitor/state/suspended_access.h"
@@ -33,9 +32,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
         state_(options_.map_history),
         replica_(scheduler, messenger_, file_system, *this, options_.paxos),
         context_{options_, scheduler, messenger_, replica_, state_},
-        publisher_(
-            context_,
-            [this] { return std::max(heartbeats_.get_cluster_time(), leader_clock_.get_time()); }),
+        publisher_(context_, [this] { return heartbeats_.get_cluster_time(); }),
         relay_limiter_(scheduler, transport),
         forwarding_(
             messenger_, [this] { return state_.get_map(); }, &relay_limiter_),
@@ -230,7 +227,6 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   RelayLimiter relay_limiter_;
   ForwardingService forwarding_;
   HeartbeatService heartbeats_;
-  LeaderClock leader_clock_{context_};
   LeaderRouter router_;
   FeatureLevelGate feature_level_gate_{context_};
   TaskScope tasks_;

@@ -30,6 +30,8 @@ struct RelayRequest {
     uint64_t access_key_version = 0;
     // Feature level 5. The processes that get the epoch of `lease`, with a duration of 0.
     std::map<NodeId, BootId> confirmed_processes;
+    // As in HeartbeatReply.
+    bool suspects_partition = false;
   };
 
   ClusterTime cluster_time;

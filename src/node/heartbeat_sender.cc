@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "protocol/link_messages.h"
 
 namespace reckon {
 namespace {
 
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kLinkTestInterval = 1s;
+constexpr size_t kTestedLinkCount = 2;
 constexpr Duration kStandbyConnectInterval = 10s;
 
 }  // namespace
@@ -97,9 +100,26 @@ void HeartbeatSender::send_heartbeat() {
                     if (reply->has_reached_leader && address == get_monitor_address()) {
                       record_leader_contact(address);
                     }
+                    if (reply->suspects_partition) ping_random_nodes();
                     handler_.handle_heartbeat_reply(*reply, send_time);
                     watch_map();
                   });
+}
+
+// A failure starts the probes of the LinkProber, whose results the later heartbeats report.
+void HeartbeatSender::ping_random_nodes() {
+  const MapPointer& map = maps_.get_map();
+  if (!map || scheduler_.get_time() < next_ping_time_) return;
+  next_ping_time_ = scheduler_.get_time() + kLinkTestInterval;
+  std::vector<const NodeInfo*> nodes;
+  for (const NodeInfo& node : map->get_nodes()) {
+    if (node.id != options_.node_id && map->get_liveness(node.id).is_up) nodes.push_back(&node);
+  }
+  for (size_t count = 0; count < kTestedLinkCount && !nodes.empty(); ++count) {
+    const NodeInfo& node = *nodes[scheduler_.generate_random() % nodes.size()];
+    std::ignore = messenger_.call({node.id, node.address}, PingRequest{},
+                                  {.timeout = options_.heartbeat_interval});
+  }
 }
 
 void HeartbeatSender::handle_failure(const Address& address, const Error& error) {

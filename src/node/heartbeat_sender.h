@@ -39,6 +39,7 @@ class HeartbeatSender {
   void record_leader_contact(const Address& address);
   void send_heartbeat();
   void handle_failure(const Address& address, const Error& error);
+  void ping_random_nodes();
   void watch_map();
 
   const NodeOptions& options_;
@@ -56,6 +57,7 @@ class HeartbeatSender {
   bool has_reached_leader_ = false;
   size_t failure_count_ = 0;
   MonotonicTime next_warning_time_;
+  MonotonicTime next_ping_time_ = MonotonicTime::min();
   // The monitors with a WatchMapRequest in flight.
   std::set<Address> watched_monitors_;
   KeyDenialTracker key_denials_;

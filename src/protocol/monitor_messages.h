@@ -206,6 +206,9 @@ struct HeartbeatReply {
   std::optional<AccessKeyDelta> access_key_delta;
   // The leader's expiry clock (protocol/expiry_time.h), after it received the heartbeat.
   std::optional<ClusterTime> expiry_time;
+  // The leader has just found a node that is isolated but sends heartbeats. Others may be too, so
+  // the receiver should test some of its links.
+  bool suspects_partition = false;
 };
 
 // Any monitor answers, within a lease duration, with or without a quorum. A node should change

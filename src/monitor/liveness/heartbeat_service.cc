@@ -8,6 +8,7 @@
 namespace reckon {
 namespace {
 
+constexpr Duration kTimeExchangeInterval = 200ms;
 constexpr Duration kMaxLinkDelay = 3s;
 constexpr Duration kLinkDelayLifetime = 500ms;
 // Limits the key sets for starting nodes to 25 MB/s. Idle time, up to the credit, permits a burst.
@@ -38,6 +39,21 @@ HeartbeatService::HeartbeatService(const MonitorContext& context, LocalLeader lo
       });
   context.messenger.add_disconnect_listener(
       [this](ConnectionId connection) { tasks_.spawn(handle_disconnect(connection)); });
+  tasks_.spawn(exchange_time_with_leader());
+}
+
+// A follower to which no node sends heartbeats gives clients its time too, which must be neither
+// behind nor ahead of the nodes' time.
+Task<void> HeartbeatService::exchange_time_with_leader() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, kTimeExchangeInterval);
+    const Address leader = context_.get_remote_leader_address();
+    if (leader.empty()) continue;
+    const RelayRequest request{.cluster_time = clock_.get_time()};
+    const auto reply =
+        co_await context_.messenger.call(leader, request, {.channel = Channel::Control});
+    if (reply) clock_.advance_time(reply->cluster_time);
+  }
 }
 
 void HeartbeatService::handle_heartbeat(HeartbeatRequest request,
@@ -135,6 +151,7 @@ Task<void> HeartbeatService::relay_batch(RelayRequest request,
       reply.absent_peers = grant.absent_peers;
       reply.slow_nodes = grant.slow_nodes;
       reply.expiry_time = grant.expiry_time;
+      reply.suspects_partition = grant.suspects_partition;
       if (has_sender(grant.lease_holders, heartbeat)) {
         reply.lease = grant.lease;
       } else if (has_sender(grant.confirmed_processes, heartbeat)) {

@@ -27,6 +27,7 @@ class HeartbeatService {
     Responder<HeartbeatReply> responder;
   };
 
+  Task<void> exchange_time_with_leader();
   void handle_heartbeat(HeartbeatRequest request, Responder<HeartbeatReply> responder);
   // `path` is the connection of the monitor that sent `request`, or 0 for this one.
   void handle_relay(RelayRequest request, ConnectionId path,

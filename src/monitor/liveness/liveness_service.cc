@@ -84,7 +84,8 @@ Task<Result<RelayRequest::Reply>> LivenessService::handle_request(RelayRequest r
   const ClusterMap& map = *context_.state.get_map();
   RelayRequest::Reply reply{
       .lease = {map.get_epoch(), context_.options.lease_duration},
-      .access_key_version = context_.state.get_cluster_record().access_keys.version};
+      .access_key_version = context_.state.get_cluster_record().access_keys.version,
+      .suspects_partition = arrival_time < partition_suspicion_end_time_};
   for (const auto& [id, heartbeat] : request.heartbeats) {
     reply.absent_peers.merge(detector_.list_absent_peers(id, map));
     if (!is_current_process(id, heartbeat.boot_id) || !map.get_liveness(id).is_up ||
@@ -146,6 +147,7 @@ Task<void> LivenessService::run_ticks() {
                                   context_.replica.get_members().size());
     detector_.advance_time(elapsed, map);
     mark_returned_nodes_up(map, elapsed);
+    detect_partition(map);
     mark_suspects_down(map);
     evaluate_slow_nodes(map, elapsed);
     mark_candidates_slow(map);
@@ -189,6 +191,17 @@ bool LivenessService::evaluate_return(const ClusterMap& map, const NodeInfo& nod
     return can_serve && !is_holding_down(node.id);
   }
   return false;
+}
+
+// Otherwise each isolated node would be found only once a request needs its links (P9).
+void LivenessService::detect_partition(const ClusterMap& map) {
+  const auto is_newly_isolated = [&](NodeId id) {
+    return detector_.is_isolated(id) && map.get_liveness(id).is_up &&
+           detector_.find_heartbeat(id) != nullptr;
+  };
+  if (std::ranges::any_of(map.get_nodes(), is_newly_isolated, &NodeInfo::id)) {
+    partition_suspicion_end_time_ = context_.scheduler.get_time() + options_.heartbeat_timeout;
+  }
 }
 
 void LivenessService::mark_suspects_down(const ClusterMap& map) {

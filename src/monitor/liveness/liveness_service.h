@@ -48,6 +48,7 @@ class LivenessService {
   void mark_returned_nodes_up(const ClusterMap& map, Duration elapsed);
   // Returns whether the node is down and awaits only the ReturnLimiter.
   bool evaluate_return(const ClusterMap& map, const NodeInfo& node, Duration elapsed);
+  void detect_partition(const ClusterMap& map);
   void mark_suspects_down(const ClusterMap& map);
   void evaluate_slow_nodes(const ClusterMap& map, Duration elapsed);
   void mark_candidates_slow(const ClusterMap& map);
@@ -82,6 +83,8 @@ class LivenessService {
   // The number of suspects that were up at the last tick, and when it last rose.
   size_t suspect_count_ = 0;
   MonotonicTime last_suspicion_time_;
+  // Until then, heartbeat replies have `suspects_partition`.
+  MonotonicTime partition_suspicion_end_time_ = MonotonicTime::min();
   NodeTable<NodeState> node_states_;
   std::set<NodeId> held_down_nodes_;
   // By rack. Not replicated, so an election restarts it.

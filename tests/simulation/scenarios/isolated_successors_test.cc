@@ -2,7 +2,6 @@
 
 #include "map/map_editor.h"
 #include "simulation/scenarios/scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -81,9 +80,9 @@ TEST_F(IsolatedSuccessors, AreReplacedWithinTheBoundIfTheyReachEachOther) {
   EXPECT_LT(measure_stall(/*are_isolated_nodes_connected=*/true), 5000);
 }
 
+// The report of the first one makes every node test its links.
 TEST_F(IsolatedSuccessors, AreReplacedWithinTheBoundIfTheyReachNoNode) {
-  const int64_t stall_ms = measure_stall(/*are_isolated_nodes_connected=*/false);
-  expect_known_bug("SVC-1", [&] { EXPECT_LT(stall_ms, 5000); });
+  EXPECT_LT(measure_stall(/*are_isolated_nodes_connected=*/false), 5000);
 }
 
 }  // namespace

@@ -177,39 +177,61 @@ TEST_F(ServiceDelay, IdleClientTakesTheClusterTimeFromAMonitorAfterAnOutage) {
 
 // One monitor runs through the outage, so its time is ahead of the time at which the others resume.
 // A put with that time could not change its request id once an attempt is unanswered.
-TEST_F(ServiceDelay, MonitorWithoutALeaderGivesNoClientItsClusterTime) {
-  start_cluster();
-  write_request_rows(1);
-  cluster->run_for(10s);
-  SimulatedNetwork& network = cluster->get_network();
-  const SimulatedMonitor& survivor = cluster->get_monitors().back();
-  std::vector<SimulatedServer*> others = cluster->get_servers();
-  std::erase(others, &survivor);
-  for (SimulatedServer* server : others) {
-    server->crash();
-    network.partition_machines({&survivor.get_machine()}, {&server->get_machine()});
-  }
-  cluster->run_for(2 * kRequestLifetime);
-  for (SimulatedServer* server : others) server->start();
-  cluster->run_for(20s);
-
-  SimulatedClient& new_client = cluster->add_client();
-  for (const SimulatedMonitor& monitor : cluster->get_monitors()) {
-    if (&monitor == &survivor) continue;
-    network.partition_machines({&new_client.get_machine()}, {&monitor.get_machine()});
-  }
-  std::set<ClusterTime> creation_times;
-  network.set_frame_filter([&](const SentFrame& sent) {
-    if (const auto request = decode_message<MutateRequest>(sent)) {
-      creation_times.insert(request->mutation.request_id.creation_time);
+// One monitor runs through an outage of all other servers, and no node reaches it afterward.
+class SurvivingMonitor : public ServiceDelay {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    write_request_rows(1);
+    cluster->run_for(10s);
+    survivor = &cluster->get_monitors().back();
+    std::vector<SimulatedServer*> others = cluster->get_servers();
+    std::erase(others, survivor);
+    for (SimulatedServer* server : others) {
+      server->crash();
+      cluster->get_network().partition_machines({&survivor->get_machine()},
+                                                {&server->get_machine()});
     }
-    return FrameAction::Deliver;
-  });
-  start_put(new_client, "key", 1, 20s);
-  EXPECT_LE(finish_puts(), 10'000);
-  EXPECT_EQ(creation_times.size(), 1) << "the first request id was refused";
-  network.set_frame_filter(nullptr);
-  network.heal_partitions();
+    cluster->run_for(2 * kRequestLifetime);
+    for (SimulatedServer* server : others) server->start();
+    cluster->run_for(20s);
+  }
+
+  // The client reaches no other monitor.
+  void check_put_of_new_client() {
+    SimulatedNetwork& network = cluster->get_network();
+    SimulatedClient& new_client = cluster->add_client();
+    for (const SimulatedMonitor& monitor : cluster->get_monitors()) {
+      if (&monitor == survivor) continue;
+      network.partition_machines({&new_client.get_machine()}, {&monitor.get_machine()});
+    }
+    std::set<ClusterTime> creation_times;
+    network.set_frame_filter([&](const SentFrame& sent) {
+      if (const auto request = decode_message<MutateRequest>(sent)) {
+        creation_times.insert(request->mutation.request_id.creation_time);
+      }
+      return FrameAction::Deliver;
+    });
+    start_put(new_client, "key", 1, 20s);
+    EXPECT_LE(finish_puts(), 10'000);
+    EXPECT_EQ(creation_times.size(), 1) << "the first request id was refused";
+    network.set_frame_filter(nullptr);
+    network.heal_partitions();
+  }
+
+  SimulatedMonitor* survivor = nullptr;
+};
+
+TEST_F(SurvivingMonitor, WithoutALeaderGivesNoClientItsClusterTime) { check_put_of_new_client(); }
+
+TEST_F(SurvivingMonitor, WithALeaderGivesNoClientATimeAheadOfTheNodes) {
+  for (const SimulatedMonitor& monitor : cluster->get_monitors()) {
+    cluster->get_network().unblock_link(survivor->get_machine(), monitor.get_machine());
+    cluster->get_network().unblock_link(monitor.get_machine(), survivor->get_machine());
+  }
+  cluster->run_for(10s);
+  ASSERT_EQ(survivor->get_monitor()->get_paxos_status().role, paxos::ReplicaRole::Follower);
+  check_put_of_new_client();
 }
 
 // The monitors have not committed a cluster time, and return long before the nodes.

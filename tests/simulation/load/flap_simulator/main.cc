@@ -26,6 +26,7 @@ struct FlapOptions {
   double write_fraction = 0.1;
   uint64_t object_count = 0;
   size_t object_kib = 4;
+  double zipf_exponent = 0;
   double link_mbit = 0;
   SimulatedCpuOptions cpu{.core_count = 26};
   bool has_shared_monitor_cores = false;
@@ -243,6 +244,7 @@ void run_flap(const FlapOptions& flap) {
   if (flap.shared_sync_rate > 0) share_disk_among_nodes(cluster, flap.shared_sync_rate);
   OpenLoopLoad load(cluster, flap.client_count, flap.write_fraction);
   if (flap.object_count > 0) load.preload_objects(flap.object_count, flap.object_kib * kKiB);
+  load.set_zipf_exponent(flap.zipf_exponent);
   if (flap.link_mbit > 0) limit_node_links(cluster, flap.get_link_bytes_per_second());
   std::optional<CopyMeter> copies(cluster);
   const SimulatedCpu& cpu = *cluster.get_nodes().back().get_machine().get_cpu();
@@ -319,6 +321,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--write-fraction", flap.write_fraction)->check(CLI::Range(0.0, 1.0));
   app.add_option("--objects", flap.object_count, "Preloaded; the load then uses only these");
   app.add_option("--object-kib", flap.object_kib, "Their size")->check(CLI::Range(1, 1024));
+  app.add_option("--zipf", flap.zipf_exponent, "The exponent of the keys' distribution")
+      ->check(CLI::Range(0.0, 0.99));
   app.add_option("--link-mbit", flap.link_mbit, "Of each node, after the preload; 0 for no limit");
   app.add_option("--cores", flap.cpu.core_count, "Of all nodes together")
       ->check(CLI::PositiveNumber);
