@@ -118,10 +118,10 @@ Result<void> check_convergence(SimulatedCluster& cluster) {
   for (const PoolInfo& pool : map->get_pools()) {
     if (pool.conversion || pool.replica_change) {
       return make_error(kPending, "pool {} is being converted", pool.id);
-      if (get_pg_count(pool) < get_target_pg_count(pool)) {
-        return make_error(kPending, "pool {} has split into only {} of {} pgs", pool.id,
-                          get_pg_count(pool), get_target_pg_count(pool));
-      }
+    }
+    if (get_pg_count(pool) < get_target_pg_count(pool)) {
+      return make_error(kPending, "pool {} has split into only {} of {} pgs", pool.id,
+                        get_pg_count(pool), get_target_pg_count(pool));
     }
   }
   const std::vector<PgId> pgs = list_all_pgs(*map);
