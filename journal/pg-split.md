@@ -37,7 +37,7 @@ The pool has a `split_limit` and a `split_cursor`. The lower child keeps the par
 8. Keep children that the map lacks. After a cold start the map may show the parent again.
 9. An entry for the sibling's key takes its sequence number and changes no row.
 10. A vote that a key is absent or replaced refuses a key outside the pg's hash range.
-11. The test of rule 7, `check_layout()`, also guards every vote and every request to a shard holder, before the work and after it. A
+11. The test of rule 7, `check_layout()`, also guards every lookup, and every vote and request to a shard holder before the work and after it. A
     split parent looks like an empty pg, and would confirm any absence. Only a read of a shard passes, from whichever set has it.
 12. Nobody compares or verifies a digest while its rows migrate. Lookups and scans are exact throughout, so other votes go on.
 
@@ -67,7 +67,8 @@ The model has R = 2 and at most one old disk. It has no migration, claims, purge
 
 | Subject | Finding |
 |---|---|
-| A parent as a dropped pg | Reads through holders, copies and listings already distrust a store that claims nothing, so they needed no new rule. Votes did: for a parent that had no write yet, no claim is missing. |
+| A parent as a dropped pg | Reads through holders, copies and listings already distrust a store that claims nothing, so they never report a false absence. Votes could: for a parent that had no write yet, no claim is missing. |
+| Two more uses of "no copy" | Wrong guess: that lookups needed no rule. A child reported an object as corrupt while its only intact copy was on a holder that had not split. An upload listing that kept the view of an empty parent found a child's markers absent, and removed them from the directory for good. |
 | A second split during a migration | The design had it wait. A node that returns after three doublings is a member at once, and would have blocked its pgs for two whole migrations. The store now splits at any time. |
 | State by pg id | The children inherit the record, commit times, slot table and drop fences. Reader leases and the upload directory are now kept by pool and key hash instead. |
 | Inheriting twice | Wrong guess: that a parent's entry is always the later one. A late reply added the parent's slot table again, and the next split put it over a child's. 2 of 700 coded seeds found it. |
@@ -91,5 +92,5 @@ The times are simulated, from one seed, for the worst second.
 
 Every third seed of the random simulation splits its pools, up to four times, among all other faults. `LogChecker` forks a parent's log, and still applies the
 parent's later commits to its descendants, so a parent that outlives its split conflicts with them. `ShardChecker` identifies a shard by its key hash.
-The scenarios `Split`, `SplitWithPurges`, `SlowMigration`, `LostSplit`, `CodedSplit` and `SplitObjectsTest` script the interleavings, and detect 18 mutations of rules 5 to 13.
+The scenarios `Split`, `SplitWithPurges`, `SlowMigration`, `LostSplit`, `CodedSplit` and `SplitObjectsTest` script the interleavings, and detect 20 mutations of rules 5 to 13.
 More pgs for one client also exposed [CLIENT-50](bugs/CLIENT-50.md).

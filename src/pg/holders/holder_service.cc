@@ -1,6 +1,7 @@
 #include "pg/holders/holder_service.h"
 
 #include "common/event_counter.h"
+#include "pg/context/layout_check.h"
 #include "pg/holders/replica_size.h"
 
 namespace reckon {
@@ -82,6 +83,8 @@ Task<Result<FetchRequestRowsReply>> serve_holder_request(PgContext& context,
 
 Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest request) {
   co_await context.prefetch_object(request.view.pg, request.key);
+  // At the other side of a split, this store may have the only intact copy under another pg id.
+  RECKON_CO_RETURN_IF_ERROR(check_layout(*context.map, context.store, request.view.pg));
   const ReplicaState& state = context.store.get_replica(request.view.pg);
   LookupReply reply{state.claims, state.purge_floor,
                     context.store.find_object(request.view.pg, request.key).sequence};

@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "pg/context/layout_check.h"
 #include "pg/holders/holder_client.h"
 #include "pg/holders/store_scan.h"
 #include "protocol/large_object.h"
@@ -66,7 +67,7 @@ Task<void> UploadDirectory::scan_markers() {
 Task<Result<bool>> UploadDirectory::read_markers(const PoolInfo& pool,
                                                  std::span<const PgView> views) {
   TaskScope tasks;
-  std::vector<std::pair<MarkerId, Future<Result<StoredObject>>>> reads;
+  std::vector<std::tuple<PgId, MarkerId, Future<Result<StoredObject>>>> reads;
   for (const PgView& view : views) {
     const KeyScanRequest markers = make_marker_scan_request(pool, view.pg.index);
     for (auto id = unread_markers_.lower_bound(markers.range.start_key);
@@ -75,12 +76,15 @@ Task<Result<bool>> UploadDirectory::read_markers(const PoolInfo& pool,
          ++id) {
       RECKON_COUNT_EVENT("pg_upload_name_read");
       reads.emplace_back(
-          *id, start_task(tasks, read_through_holders(context_, view, *id, {.length = 0})));
+          view.pg, *id,
+          start_task(tasks, read_through_holders(context_, view, *id, {.length = 0})));
     }
   }
-  for (const auto& [id, read] : reads) {
+  for (const auto& [pg, id, read] : reads) {
     const Result<StoredObject> stored = co_await read;
     RECKON_CO_RETURN_IF_ERROR(stored);
+    // A pg that has split lacks the marker, which the listings of its child still need.
+    RECKON_CO_RETURN_IF_ERROR(check_layout(*context_.map, context_.store, pg));
     const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored->data);
     if (unread_markers_.erase(id) == 0 || !marker || stored->info.tag != kMultipartTag) continue;
     const std::string object_key = make_object_key(marker->object_name);

@@ -1,5 +1,8 @@
 // The interleavings of a split in a replicated pool. See journal/pg-split.md.
 
+#include "common/stored_value.h"
+#include "pg/read/upload_directory.h"
+#include "protocol/large_object.h"
 #include "simulation/runtime/outcome_name.h"
 #include "simulation/scenarios/split_scenario.h"
 
@@ -209,9 +212,49 @@ TEST_F(Split, VoteRefusesAPgThatHasSplit) {
 TEST_F(Split, ReadThroughAHolderThatHasNotSplitFindsNoAbsence) {
   put_both_values("1");
   const PgView view{upper, get_record(), get_replica(a).committed};
-  const LookupReply reply =
-      call_as_peer(a, LookupRequest{view, make_object_key(upper_key)}).value();
-  EXPECT_TRUE(reply.claims.is_empty());
+  EXPECT_EQ(get_outcome(call_as_peer(a, LookupRequest{view, make_object_key(upper_key)})),
+            "unavailable");
+}
+
+TEST_F(Split, ObjectIsNotCorruptWhileItsIntactCopyHasNotSplit) {
+  const std::string value = "corrupted value";
+  put_value(a, upper_key, value);
+  cluster.run_for(3s);
+  split_at_monitors();
+  // Only this holder keeps an intact copy, and it gets no new map.
+  SimulatedNode& holder = std::ranges::count(cluster.get_replica_set(upper), c.get_id()) ? b : c;
+  holds.hold_replies<HeartbeatRequest>({.destination = &holder});
+  holds.hold_replies<WatchMapRequest>({.destination = &holder});
+  holds.hold_replies<GetMapRequest>({.destination = &holder});
+  for (SimulatedNode* const node : {&a, &b, &c}) {
+    for (const auto& [name, contents] : node->get_disk().take_snapshot()) {
+      const size_t offset = contents.find(value);
+      if (node != &holder && offset != std::string::npos) node->corrupt_disk(name, offset);
+    }
+  }
+  wait_for_child_activation(upper);
+  ASSERT_TRUE(has_replica(holder, pg));
+  EXPECT_EQ(read_value(get_primary(upper_key), upper_key), "unavailable");
+  holds.stop_all_holds();
+  wait_until([&] { return read_value(get_primary(upper_key), upper_key) == value; });
+}
+
+// A listing keeps the view of an empty parent while it waits for the barrier of another pg.
+TEST_F(Split, ListingOfTheParentHidesNoUploadOfAChild) {
+  const PgView parent_view = get_view(a, pg);
+  split_pool();
+  Mutation creation = make_put(lower_key, "");
+  creation.object = {UploadKeys{hash_object_name(lower_key), UploadId{1}}.make_marker_key(),
+                     {.kind = ObjectKind::Manifest, .tag = std::string(kMultipartTag)}};
+  creation.object.data = encode_stored(UploadMarker{.object_name = lower_key, .lifetime = 20s});
+  ASSERT_EQ(run_mutation(a, creation), "applied");
+
+  UploadDirectory directory(get_pg_host(a).get_context(), pg.pool);
+  const ListRequest request{.pool = pg.pool, .max_entry_count = 1, .lists_uploads = true};
+  std::ignore = cluster.wait_for(directory.list_keys(request, {parent_view}));
+  const Result<ListResult> result =
+      cluster.wait_for(directory.list_keys(request, {get_view(a, lower)}));
+  EXPECT_EQ(result.value().batch.entries.size(), 1);
 }
 
 TEST_F(Split, ListingWithTheMapFromBeforeTheSplitIsComplete) {
