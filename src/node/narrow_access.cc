@@ -11,7 +11,7 @@ namespace {
 const Condition kFalseCondition{.kind = ConditionKind::HasVersion};
 
 bool is_in_space(std::string_view stored_key, KeySpace space) {
-  return get_key_space(stored_key) == space;
+  return stored_key.starts_with(static_cast<char>(space));
 }
 
 // Also accepts the key of a receipt.
