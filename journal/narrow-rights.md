@@ -36,8 +36,9 @@ A mutation first reads the marker, and then commits on the condition that the ma
 Refusing a put because the object exists would also refuse the retry of the put that created it. The node instead adds the condition `Absent`, and turns a
 failed condition into `AccessDenied` afterwards, so the request table answers a retry first. For the same reason a mutation of a closed upload gets a false condition and no denial.
 
-An S3 retry is a new request. The gateway answers 200 if the object has the same MD5 and metadata. That confirms a guess of the content, so a key without
-the right to read gets it only for 15 minutes. Storing the writer with each object would close that too, but would show in its metadata.
+An S3 retry is a new request. The gateway answers 200 if the object has the same MD5 and metadata. That confirms a guess of the content, so the puts of a key without
+the right to read store its name in the metadata, and match no other key's object. S3 responses omit the entry, and the libraries show it. A limit of 15 minutes on the object's
+age was tried first, and left every new object open to guesses. If the entry does not fit into the metadata's 8 KiB, a retry gets 403.
 
 ## Release 0.4
 

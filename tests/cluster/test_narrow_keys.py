@@ -291,6 +291,28 @@ def test_s3_key_that_may_not_delete(cluster, gateway, s3, content):
     assert read_object(s3, "a") == content
 
 
+def test_repeated_put_confirms_no_guess_to_a_key_that_may_not_read(cluster, gateway, s3):
+    guesser, other_writer = (
+        create_user_client(cluster, gateway, name, "--write=default", "--no-delete")
+        for name in ("guesser", "other"))
+    s3.put_object(**locate_object("of-owner"), Body=b"1234")
+    other_writer.put_object(**locate_object("of-other"), Body=b"1234")
+    for _ in range(2):
+        guesser.put_object(**locate_object("own"), Body=b"1234")
+    s3.copy_object(**locate_object("copy"), CopySource="default/own")
+    for key in ("of-owner", "of-other", "copy"):
+        for metadata in ({}, {"x-amz-writer": "other"}):
+            with expect_error("AccessDenied"):
+                guesser.put_object(**locate_object(key), Body=b"1234", Metadata=metadata)
+    assert s3.head_object(**locate_object("own"))["Metadata"] == {}
+    # The largest metadata leaves no room for the name of the writer.
+    largest_put = locate_object("largest") | {
+        "Body": b"1234", "Metadata": {"a": "x" * 8063}, "ChecksumAlgorithm": "SHA256"}
+    guesser.put_object(**largest_put)
+    assert s3.head_object(**locate_object("largest"))["Metadata"] == largest_put["Metadata"]
+    expect_denials((guesser.put_object, largest_put))
+
+
 def test_token_has_no_more_rights_than_its_key(cluster, gateway):
     config_path = create_key_config(cluster, "user", *TENANT_RIGHTS, "--no-delete")
     token = cluster.query_json("gateway", "token", "default", "--read", "--write",

@@ -1,3 +1,4 @@
+#include "client/object_requests.h"
 #include "client/stored_object.h"
 #include "gateway/operations/operations.h"
 #include "gateway/request/fenced_commit.h"
@@ -9,40 +10,47 @@
 namespace reckon::gateway {
 namespace {
 
-// The AWS SDKs repeat a request within this time.
-constexpr Duration kMaxRetryDelay = 15min;
+// Returns whether is_repeated_put() may answer the sender. Its result confirms a guess of the
+// content, so a sender who may not read gets it only for objects whose `metadata` names its key.
+bool prepare_for_repetition(const S3Request& request, Metadata& metadata) {
+  // A copy must not inherit the entry.
+  metadata.erase(kWriterName);
+  if (request.may_overwrite() || request.http.headers.contains("if-none-match")) return false;
+  if (request.identity.has_permission(Permission::Read, request.bucket_name, request.path.key)) {
+    return true;
+  }
+  metadata[kWriterName] = request.identity.access_key->name;
+  if (encode_metadata(metadata)) return true;
+  metadata.erase(kWriterName);
+  return false;
+}
 
 // Returns whether the object is already as a put with `digest` and `metadata` would store it. A
 // sender who may not overwrite cannot otherwise repeat a put whose response was lost.
-Task<Result<bool>> is_repeated_put(const S3Request& request, WallTime start_time,
-                                   std::string digest, Metadata metadata) {
+Task<Result<bool>> is_repeated_put(const S3Request& request, std::string digest,
+                                   Metadata metadata) {
   const Result<ObjectStat> stat = co_await stat_object(request, request.path);
   if (has_error_code(stat, ErrorCode::NotFound)) co_return false;
   RECKON_CO_RETURN_IF_ERROR(stat);
-  // The result confirms a guess of the content.
-  const bool may_compare =
-      start_time - stat->modified_time <= kMaxRetryDelay ||
-      request.identity.has_permission(Permission::Read, request.bucket_name, request.path.key);
-  co_return may_compare && stat->tag == digest && stat->metadata == metadata && !stat->expiry_time;
+  co_return stat->tag == digest && stat->metadata == metadata && !stat->expiry_time;
 }
 
 // `etags` is what `options.if_version` was derived from.
 Task<S3Result<void>> store_object(const S3Request& request, FencedCommit& commit,
                                   PayloadReader& payload, PutOptions options,
                                   std::optional<std::string_view> etags) {
-  const WallTime start_time = request.services.loop.get_wall_time();
   Metadata metadata = std::exchange(options.metadata, {});
   StreamWriter writer(request.router, request.path, std::move(options));
   writer.set_commit_function(commit.get_commit_function());
   RECKON_CO_RETURN_IF_ERROR(co_await write_payload(request, payload, writer));
   const PayloadDigests& digests = payload.get_digests();
   if (digests.checksum) store_checksum(metadata, *digests.checksum, digests.md5_hex);
+  const bool may_repeat = prepare_for_repetition(request, metadata);
   Result<Version> version = co_await writer.finish({metadata, digests.md5_hex});
   if (commit.was_overwritten()) co_return {};
-  if (has_error_code(version, ErrorCode::ConditionFailed) && !request.may_overwrite() &&
-      !request.http.headers.contains("if-none-match")) {
+  if (may_repeat && has_error_code(version, ErrorCode::ConditionFailed)) {
     const Result<bool> is_repeated =
-        co_await is_repeated_put(request, start_time, digests.md5_hex, std::move(metadata));
+        co_await is_repeated_put(request, digests.md5_hex, std::move(metadata));
     RECKON_CO_RETURN_IF_ERROR(is_repeated);
     if (*is_repeated) co_return {};
   }

@@ -62,8 +62,8 @@ void add_user_headers(FieldList& headers, const Metadata& metadata) {
   size_t omitted_count = 0;
   for (const auto& [name, value] : metadata) {
     if (is_standard_header(to_lower_case(name)) || is_checksum_header(name) ||
-        name == kChecksumTypeName || name == kStorageClassName || is_setting_name(name, kAclName) ||
-        is_setting_name(name, kTaggingName)) {
+        name == kChecksumTypeName || name == kStorageClassName || name == kWriterName ||
+        is_setting_name(name, kAclName) || is_setting_name(name, kTaggingName)) {
       continue;
     }
     if (!is_header_name(name)) {

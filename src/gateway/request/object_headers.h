@@ -10,6 +10,9 @@ namespace reckon::gateway {
 
 // Stored and returned, as S3 does outside its website endpoints.
 inline constexpr const char* kRedirectLocationName = "x-amz-website-redirect-location";
+// The access key that wrote the object, if it could neither read nor overwrite. No header sets or
+// returns this entry.
+inline constexpr const char* kWriterName = "x-amz-writer";
 inline constexpr const char* kDefaultStorageClass = "STANDARD";
 
 std::string get_storage_class(const Metadata& metadata);
