@@ -96,7 +96,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [slow-machines](slow-machines.md) | The leader lists slow nodes, and clients divert a share of the reads | At most 1 simulated failure instead of 122 to 146; a cut-off behind a short queue still fails some operations |
 | [connection-storms](connection-storms.md) | Fewer monitor requests at start, and more loop time for handshakes | 99% of 19,000 clients reconnect in 8 to 12 s, at 4,000 requests/s |
 | [node-scheduler](node-scheduler.md) | Fair queuing by access key | Beside a saturating key, read p99 at real sizes falls from 104 to 47 ms over TCP |
-| [head-of-line-blocking](head-of-line-blocking.md) | Large gets move to the bulk connection, and large puts pass a window | A small put's p99 falls from 394 to 90 ms; 25 ms was not reached |
+| [head-of-line-blocking](head-of-line-blocking.md) | Large gets move to the bulk connection, and large puts pass a window | A small put's p99 falls from 394 to about 20 ms, for a quarter of the large puts' rate |
 | [attempt-policy](attempt-policy.md) | A pure function decides a client's next attempt | Hot objects are read from all members; 2 of 4,000 seeds still miss P9 |
 | [client-start](client-start.md) | A busy monitor redirects starting clients to nodes | Monitors make about 60% fewer handshakes |
 
@@ -162,6 +162,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [process-footprint](process-footprint.md) | Group initializers, link statically, and release freed memory in the background | An idle node among 1,000 takes 19.4 MiB instead of 30 |
 | [io-threads](io-threads.md) | I/O threads, and no copy into the log | Loop time is halved, and CPU time barely changes |
 | [round-trips](round-trips.md) | One reply for a large object, and chunks beside their marker | About half the round trips on a new connection |
+| [loop-threads](loop-threads.md) | Callbacks stay on one thread | Turns at the loop saved a quarter of the sleeps, and almost no CPU time |
 | [peer-datagrams](peer-datagrams.md) | Occasional appends and notices are datagrams | 9.2 packets for a put instead of 10.7 |
 | [early-performance](early-performance.md) | Figures of releases 0.1 to 0.3 on one machine | Replaced by the manual |
 | [early-scale](early-scale.md) | The same, with up to 1,000 nodes | Replaced by the manual |

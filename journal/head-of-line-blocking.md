@@ -99,3 +99,23 @@ factor of 4 changed nothing.
 The factor stays at 2. On the shared disk, whose lowest latency is mostly transfer time, a factor of 4 gained no
 throughput, and raised the p99 of small puts from 45 and 54 ms to 95 and 154 ms on a busy machine. A rule that serves
 both needs the fixed cost of a write, which only the store can measure. It was not built.
+
+## Pauses between large puts
+
+A trace of the log writes showed why small puts still took 19 to 23 ms at the median. Six logs on one disk were writing 95 to 97% of the time, in batches of 3 MB that took 8 ms, and
+a small put waits for about two. The window cannot fall below one put, and usually allowed two. Single runs of 2 s on a busy Zen 5 guest, with one put in flight for each primary:
+
+| Pause after a put, over its latency | MiB/s | Log write p50, ms | Small put p50 / p99, ms |
+|---|---|---|---|
+| The adaptive window | 612 | 8.5 | 23 / 69 |
+| 0 | 508 | 3.7 | 8.8 / 32 |
+| 0.5 | 462 | 2.4 | 5.3 / 15 |
+| 1 | 330 | 2.1 | 5.0 / 24 |
+| 2 | 247 | 1.6 | 3.5 / 18 |
+
+A pause costs a quarter of the throughput or more, so it needs evidence that large puts delay small ones. The latency of small puts is no such evidence: steal and slow peers raise it too.
+A primary therefore counts the small writes that arrive while large ones are queued, and find a log write that has lasted over 4 ms and longer than its fastest large put. Each adds 0.25 to the pause,
+up to 1, with a half-life of 2 s. A half-life of 1 s left the p50 at 17 ms in one of two runs.
+
+Three runs of 3 s on an idle Zen 3 guest gave a p50 of 4.7, 4.5 and 4.5 ms and a **p99 of 13, 21 and 30 ms**, at 567, 502 and 487 MiB/s. The target of 20 ms is met in one of three. The rule needs a few slow writes to
+keep its pause, and a small put waits for the slowest of three writes whose own p99 was 6 to 14 ms on Zen 5. No run without pauses was made on that guest. A primary that gets no small writes does not pause.

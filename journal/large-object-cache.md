@@ -72,3 +72,9 @@ We later measured that guess, in two alternating runs of 3 s, while fio read 4,3
 
 So admission explains only about a quarter of the gap. Neither the depth nor the alignment explains the rest: fio was
 as fast with one read for each of six jobs, and with 1,028 KiB at any sector. Its cause is unknown.
+
+## Credit for admissions
+
+On a busy Zen 5 guest, 500 uncached gets a second took 1,824 us per MiB, and 1,385 if no read filled the page cache, in one simultaneous run. A store far larger than memory
+gets nothing for that cost. Each admission now spends a credit, each hit earns three, and 64 misses earn one, so a cache that retains a third of its admissions until their next read is unaffected.
+With the initial 256 credits included, a run of 6 s at 900 gets a second took 937 us against 1,029. A benchmark that reads each object hundreds of times hardly admits any, and shows no gain.
