@@ -129,7 +129,8 @@ bool is_reported_as_peering(const NodeReport& report, PgId pg) {
 }
 
 // The retained members serve reads, and the primary starts the pg when a write needs it. A primary
-// that does not report the pg has deferred it as empty, and starts it for any request.
+// that does not report the pg has deferred it as empty, and starts it for any request. One that
+// moves to entirely new members, as in a split, starts at once.
 bool is_routine_failover(const ClusterMap& map, const FailureDetector& detector, PgId pg,
                          const PgRecord& record) {
   const std::vector<Member> members = get_members(map, compute_replica_set(map, pg));
@@ -139,8 +140,12 @@ bool is_routine_failover(const ClusterMap& map, const FailureDetector& detector,
       !is_reported_as_peering(primary->report, pg)) {
     return true;
   }
+  const auto is_running = [&](const Member& member) {
+    const NodeLiveness liveness = map.get_liveness(member.node_id);
+    return liveness.is_up && liveness.boot_id == member.boot_id;
+  };
   return !primary->report.has_overdue_peering && !record.read_only &&
-         std::ranges::find_first_of(members, record.writable.members) != members.end();
+         std::ranges::any_of(record.writable.members, is_running);
 }
 
 void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetector& detector) {

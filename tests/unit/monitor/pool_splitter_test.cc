@@ -1,7 +1,8 @@
 #include "map/map_editor.h"
 #include "map/placement.h"
+#include "map/synthetic_map.h"
 #include "monitor/rebuild/split_rebuild.h"
-#include "monitor/state/replicated_state.h"
+#include "monitor/state/pg_record_scan.h"
 #include "protocol/slot_messages.h"
 #include "unit/monitor/monitor_fixture.h"
 
@@ -91,6 +92,22 @@ TEST_F(Splitter, GivesBothChildrenTheRecordAndTheSlotTable) {
   }
 }
 
+TEST_F(Splitter, ChildThatPeersOnOtherNodesLeavesTheClusterAvailable) {
+  const std::vector<NodeId> members = activate_pg();
+  ASSERT_TRUE(set_pg_count(2));
+  wait_for_pg_count(2);
+  ASSERT_TRUE(call_leader(ChangeNodesRequest{NodeAction::Drain, {members.begin(), members.end()}}));
+  const ReplicaSet new_members = compute_replica_set(*get_map(), kUpperChild);
+  NodeReport& report = get_node(new_members[0]).report;
+  report.peering_pgs = {kUpperChild};
+  for (const bool is_overdue : {false, true}) {
+    report.has_overdue_peering = is_overdue;
+    simulation_.run_for(1s);
+    EXPECT_EQ(call_leader(GetStatusRequest{}).value().health,
+              is_overdue ? Health::Unavailable : Health::Degraded);
+  }
+}
+
 TEST_F(Splitter, RefusesASwapOfTheParent) {
   const ActivatePgRequest request = make_activation();
   ASSERT_TRUE(set_pg_count(2));
@@ -157,15 +174,29 @@ TEST_F(Splitter, SplitsAChildOnlyOnceItsDataHasMoved) {
 }
 
 // Such a scan decides whether a drained node may be removed.
-TEST_F(Splitter, HidesNoPgFromAScan) {
-  constexpr uint32_t kPgCount = 32768;
-  const PoolId id = call_leader(CreatePoolRequest{.name = "large", .pg_count = kPgCount})->id;
-  ASSERT_TRUE(call_leader(UpdatePoolRequest{.pool = id, .pg_count = 2 * kPgCount}));
-  const auto count_pgs = [&] { return get_pg_count(*get_map()->find_pool(id)) + 1; };
-  for (const uint32_t first_count = count_pgs(); count_pgs() < first_count + 100;) {
-    const uint32_t min_count = count_pgs();
-    ASSERT_GE(call_leader(GetStatusRequest{}).value().pgs.get_total_count(), min_count);
-  }
+TEST(PgRecordScan, CoversThePgsThatSplitDuringIt) {
+  const MapPointer map = make_synthetic_map({.node_count = 6, .pg_count = 1024}).value();
+  ReplicatedState state;
+  ASSERT_TRUE(state.apply_command(StateChange{.map_delta = make_full_delta(*map)}));
+  MapEditor editor(map);
+  PoolInfo pool = map->get_pools().front();
+  pool.split_depth = pool.target_split_depth = 1;
+  ASSERT_TRUE(editor.set_feature_level(kRelease05FeatureLevel));
+  ASSERT_TRUE(editor.raise_min_client_level(kRelease05FeatureLevel));
+  ASSERT_TRUE(editor.update_pool(pool));
+
+  std::vector<uint32_t> counts_by_depth(2);
+  const auto visit = [&](PgId pg, const PgRecord& /*record*/) {
+    if (++counts_by_depth[pg.get_split_depth()] == 24 && pg.get_split_depth() == 0) {
+      EXPECT_TRUE(state.apply_command(StateChange{.map_delta = editor.build_delta()}));
+    }
+  };
+  Simulation simulation;
+  SimulatedProcess& process = simulation.add_machine("monitor").start_process();
+  TaskScope scope;
+  scope.spawn(scan_pg_records(process, state, map->get_pools(), visit, ScanPriority::Foreground));
+  simulation.run_for(1s);
+  EXPECT_THAT(counts_by_depth, testing::ElementsAre(24, 2000));
 }
 
 TEST(SplitRebuild, AdoptsTheSplitThatAChildProves) {
