@@ -72,6 +72,7 @@ The model has R = 2 and at most one old disk. It has no migration, claims, purge
 | A second split during a migration | The design had it wait. A node that returns after three doublings is a member at once, and would have blocked its pgs for two whole migrations. The store now splits at any time. |
 | State by pg id | The children inherit the record, commit times, slot table and drop fences. Reader leases and the upload directory are now kept by pool and key hash instead. |
 | Inheriting twice | Wrong guess: that a parent's entry is always the later one. A late reply added the parent's slot table again, and the next split put it over a child's. 2 of 700 coded seeds found it. |
+| A set that appears late | A holder's first write of a pg can wait for the index during the split, and then create the parent's set. That made the holder refuse both children until its next split or restart, so the maintenance now splits sets too. |
 | Listing through holders | It found a key's pg in the current map. Had the pg split since the read barrier, the reply would have covered the parent and omitted all its keys. It now uses the hash ranges of the listed pgs. |
 | Waiting requests | A request that waits for the parent fails with the new map, and the client sends it again. Passing it to the child on the node would have let a background vote of the parent continue there, because both have the same activation id until the child has peered. |
 | Order of ids | During a doubling, ids do not sort as their hashes do. Lists that must be ascending are sorted explicitly. |
@@ -92,5 +93,5 @@ The times are simulated, from one seed, for the worst second.
 
 Every third seed of the random simulation splits its pools, up to four times, among all other faults. `LogChecker` forks a parent's log, and still applies the
 parent's later commits to its descendants, so a parent that outlives its split conflicts with them. `ShardChecker` identifies a shard by its key hash.
-The scenarios `Split`, `SplitWithPurges`, `SlowMigration`, `LostSplit`, `CodedSplit` and `SplitObjectsTest` script the interleavings, and detect 20 mutations of rules 5 to 13.
+The scenarios `Split`, `SplitWithPurges`, `SlowMigration`, `LostSplit`, `CodedSplit` and `SplitObjectsTest` script the interleavings, and detect 21 mutations of rules 5 to 13.
 More pgs for one client also exposed [CLIENT-50](bugs/CLIENT-50.md).

@@ -172,6 +172,8 @@ bool ShardService::has_served_set(PgId set) const {
 }
 
 void ShardService::run_maintenance() {
+  // A write that was in progress during a split may have created the parent's set since.
+  split_sets();
   reported_pgs_.clear();
   const std::map<PgId, uint64_t> previous_counts = std::exchange(corrupt_counts_, {});
   for (const auto& [set, contents] : shards_.list_contents()) {

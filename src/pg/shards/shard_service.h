@@ -46,7 +46,7 @@ class ShardService {
   bool drop_released_set(PgId set, const SlotTable& table);
   // Returns whether a request to this process has named `set`.
   bool has_served_set(PgId set) const;
-  // Drops the sets of deleted pools, and reports newly corrupt shards.
+  // Splits late sets, drops those of deleted pools, and reports newly corrupt shards.
   void run_maintenance();
   // As of the last maintenance. Placeholders count too.
   bool has_corrupt_shards() const { return !corrupt_counts_.empty(); }

@@ -85,6 +85,21 @@ TEST_F(CodedSplit, LateWriteCreatesNoSetOfTheParent) {
   EXPECT_TRUE(node.get_store()->get_shards().list_sets().empty());
 }
 
+// Such a write has passed the test of the map, and waited for its index lookup during the split.
+TEST_F(CodedSplit, SetThatAWriteCreatesAfterTheSplitIsSplitToo) {
+  SimulatedNode& node = cluster.add_node();
+  wait_until([&] { return node.get_map() != nullptr; });
+  change_nodes(NodeAction::Drain, {node});
+  wait_for_shard_convergence();
+  split_pool();
+  ShardStore& shards = node.get_store()->get_shards();
+  cluster.wait_for(shards.write_placeholder(pg.get_shard_set(outer_slot), lower_shard,
+                                            hash_object_name(lower_key)));
+  cluster.run_for(3s);
+  const ShardTarget target{lower, outer_slot, node.get_store()->get_store_id()};
+  EXPECT_EQ(get_outcome(call_as_peer(node, DigestShardsRequest{target})), "ok");
+}
+
 TEST_F(CodedSplit, HolderThatWasDownSplitsItsSetWhenItReturns) {
   outer_holder.crash();
   split_pool();
