@@ -56,4 +56,7 @@ Whether that was the cause is unknown.
 
 Reuse was also meant to show whether this disk throttles only new blocks. It did not decide that. Saturating overwrites of 300 objects of 1 MiB
 reused only 11 to 32% of the removed segments, presumably because a store at its space limit has no room for spares. They ran at 166 to 318 a second in three runs
-of 5 s, and the new objects that followed at 134 to 1,052. Release 0.4 did not run beside them.
+of 5 s, and the new objects that followed at 134 to 1,052.
+
+Later, the same load ran on both versions at the same time, three times, on six nodes each and one heavily loaded guest. Commit c3141832 made 92, 93 and 82 overwrites a second, and release 0.4 made 95, 108 and 88.
+Reuse gains nothing there, since a store of 150 MiB is throttled by its compaction. In two earlier pairs, that read 2.2 to 2.3 bytes for each one put, against 1.7 to 1.8; the cause was not traced.
