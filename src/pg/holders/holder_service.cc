@@ -152,6 +152,8 @@ Task<Result<ListVersionsRequest::Reply>> serve_holder_request(PgContext& context
   const PgId pg = request.view.pg;
   RangeSet claims = context.store.get_replica(pg).claims.get_intersection({{request.range}});
   RangeSet sequences = co_await context.store.list_verified_sequences(pg, request.range);
+  // Empty claims would let the requester store its page without a comparison.
+  RECKON_CO_RETURN_IF_ERROR(check_layout(*context.map, context.store, pg));
   co_return ListVersionsRequest::Reply{std::move(claims), std::move(sequences)};
 }
 

@@ -1,5 +1,7 @@
 // Splits of pgs, and the faults that aim at their steps.
 
+#include <spdlog/spdlog.h>
+
 #include "map/pg_layout.h"
 #include "simulation/campaign/fault_context.h"
 

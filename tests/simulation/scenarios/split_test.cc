@@ -257,6 +257,13 @@ TEST_F(Split, ListingOfTheParentHidesNoUploadOfAChild) {
   EXPECT_EQ(result.value().batch.entries.size(), 1);
 }
 
+TEST_F(Split, HolderThatHasNotSplitDoesNotWaiveTheComparisonOfAPage) {
+  put_both_values("1");
+  const PgView view{upper, get_record(), get_replica(a).committed};
+  EXPECT_EQ(get_outcome(call_as_peer(a, ListVersionsRequest{view, {0, view.committed}})),
+            "unavailable");
+}
+
 TEST_F(Split, ListingWithTheMapFromBeforeTheSplitIsComplete) {
   SimulatedClient& client = cluster.add_client();
   History& history = cluster.get_history();
