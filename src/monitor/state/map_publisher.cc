@@ -31,7 +31,7 @@ MapPublisher::MapPublisher(const MonitorContext& context,
           const auto ticket = datagram::issue_ticket(context_.messenger, responder);
           if (ticket) reply->ticket = *ticket;
         }
-        responder.send_result(std::move(reply));
+        responder.send_result(reply);
       });
   // A client below feature level 5 asks a monitor for its first ticket separately.
   datagram::serve_ticket_requests(context.messenger);

@@ -208,6 +208,7 @@ class PoolReplicaCount : public testing::Test {
 
   void write_every_key() {
     std::vector<Future<Result<Version>>> puts;
+    puts.reserve(100);
     for (int index = 0; index < 100; ++index) {
       puts.push_back(cluster.get_history().put_object(client, {std::to_string(index)}));
     }
