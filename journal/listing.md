@@ -11,6 +11,7 @@ and cost the same in a pool of any size.
 each node lists the pgs that it is primary of, needs no placement in the client. But any epoch
 change between two replies would then lose or repeat a pg, and a page could not go around a dead
 primary. A node replies with the pgs that it covered, and the client asks other members for the rest.
+[The cost on many nodes](listing-cost.md) decides which member it asks first.
 
 **Each node returns its share, not the limit.** Its share of a page is close to a Poisson variable,
 so the client asks for the mean plus three standard deviations plus two. For 1,000 keys that is

@@ -7,6 +7,13 @@ Found by the author of [segment reuse](../segment-reuse.md), which caused it.
 **Cause.** Data after the last record is its only sign of destroyed batches. In a reused file, old records follow the last one, and only an
 idle log writes an end marker between them.
 
-**Open.** A marker with each batch would add a third sector to a lone put. Without the report, a destroyed end of the log would go unnoticed.
+**Open.** Each known remedy costs every write something, or lets a destroyed end of the log go unnoticed. None was built.
+
+| Remedy | Cost |
+|---|---|
+| A marker with each batch | A third sector for a lone put: 36,900 log bytes on three replicas, where 26,000 are allowed |
+| An unsynced marker after each batch, which the next overwrites in the page cache | A further system call for each batch. It conflicts with direct writes, and a power loss still removes it. |
+| A hash of the old contents of the next sector in each `EndBatch` | The log must read every reused file ahead of its writes. |
+| Accept valid old records after the end | The rest of the old record that the end falls into has lost its header, so up to 1 MiB of destroyed batches would pass. |
 
 **Test.** `RelocationTest.ExtractionReportsNoGapAfterTheCrashOfABusyStore`, an expected failure.
