@@ -9,6 +9,7 @@
 
 #include "cli/command_groups.h"
 #include "cli/object_argument.h"
+#include "common/ids.h"
 #include "common/local_file.h"
 #include "gateway/s3/digest.h"
 #include "http/text_encoding.h"

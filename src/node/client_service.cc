@@ -184,6 +184,7 @@ Task<void> ClientService::execute_narrow_request(
       result.get_callback()(forward_error(status));
       return result;
     }
+    // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): AnyInvocable owns its target.
     execute_request(**pool, *key, permitted,
                     [&peering_delay, set_result = make_deferred_callback(scheduler_, result)](
                         Result<Body> body, Duration delay = 0s) mutable {
