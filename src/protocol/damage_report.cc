@@ -52,12 +52,15 @@ std::optional<std::string> describe_differing_pgs(const DamageReport& report) {
                      report.differing_pgs.size() > 1 ? " and others" : "");
 }
 
-std::optional<std::string> describe_unknown_pools(const DamageReport& report) {
+std::optional<std::string> describe_unknown_pools(const ClusterMap& map,
+                                                  const DamageReport& report) {
   if (report.unknown_pools.empty()) return std::nullopt;
+  const bool has_lost_splits = std::ranges::any_of(
+      report.unknown_pools, [&](PoolId id) { return map.find_pool(id) != nullptr; });
   return fmt::format(
-      "storage nodes keep data of pool ids [{}], whose creation the monitors have lost; run "
+      "storage nodes keep data of pool ids [{}], whose {} the monitors have lost; run "
       "`reckon monitor recover` to restore each pool",
-      fmt::join(report.unknown_pools, ", "));
+      fmt::join(report.unknown_pools, ", "), has_lost_splits ? "pg splits" : "creation");
 }
 
 }  // namespace reckon

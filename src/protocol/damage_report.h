@@ -28,7 +28,8 @@ struct DamageReport {
   std::set<PgId> differing_pgs;
   // See ObjectInfo::is_disputed.
   std::set<DamagedObject> disputed_objects;
-  // The store has data of these pools, which the map neither has nor shows as deleted.
+  // The store has data of these pools, which the map neither has nor shows as deleted, or whose
+  // splits it lacks.
   std::set<PoolId> unknown_pools;
 
   void merge_report(const DamageReport& other);
@@ -40,6 +41,7 @@ std::optional<std::string> describe_irreparable_objects(const ClusterMap& map,
 std::optional<std::string> describe_disputed_objects(const ClusterMap& map,
                                                      const DamageReport& report);
 std::optional<std::string> describe_differing_pgs(const DamageReport& report);
-std::optional<std::string> describe_unknown_pools(const DamageReport& report);
+std::optional<std::string> describe_unknown_pools(const ClusterMap& map,
+                                                  const DamageReport& report);
 
 }  // namespace reckon

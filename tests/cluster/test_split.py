@@ -10,6 +10,7 @@ from harness.gateway import Gateway
 from harness.load import Load
 from harness.processes import ExitCode, wait_until
 from test_erasure_coding import enable_coding, put_objects, wait_until_coded
+from test_erasure_faults import restore_directories, save_directories
 from test_monitor_recovery import run_recover
 
 
@@ -120,6 +121,34 @@ def test_monitor_recovery_with_a_survivor_and_a_store_from_before_the_split(clus
     cluster.wait_for_up_count(len(cluster.nodes))
     check_objects(python_client, objects)
     wait_for_copy_count(cluster, 3 * len(objects))
+
+
+def test_status_names_the_remedy_for_monitors_that_have_lost_splits(cluster, python_client):
+    objects = put_small_objects(python_client, 100)
+    save_directories(cluster, cluster.monitors[:1])
+    cluster.run_cli("pool", "set", "default", "--pgs=128")
+    wait_for_pg_count(cluster, 128)
+    cluster.wait_until_healthy()
+
+    cluster.kill_daemons(cluster.daemons)
+    restore_directories(cluster, cluster.monitors[:1])
+    cluster.wipe_directories(cluster.monitors[1:])
+    cluster.start_daemons(cluster.monitors)
+    for monitor in cluster.monitors[1:]:
+        cluster.run_cli("monitor", "lost", monitor.id, "--accept-data-loss", "--timeout=60s",
+                        config_path=cluster.directory / "monitor.toml")
+    cluster.wait_until_joined(cluster.monitors)
+    cluster.start_daemons(cluster.nodes)
+    remedy = "whose pg splits the monitors have lost; run `reckon monitor recover`"
+    cluster.wait_for_status(lambda status: any(remedy in text for text in status["warnings"]),
+                            "the warning")
+
+    cluster.kill_daemons(cluster.daemons)
+    cluster.start_daemons(cluster.nodes)
+    run_recover(cluster, "--admin-config", cluster.config_path)
+    cluster.start_daemons(cluster.monitors)
+    cluster.wait_for_up_count(len(cluster.nodes))
+    check_objects(python_client, objects)
 
 
 def test_quota_and_deletion_cover_a_pool_that_is_splitting(cluster, python_client, reckon):

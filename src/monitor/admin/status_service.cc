@@ -164,7 +164,9 @@ void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetec
     status.warnings.push_back(std::move(*warning));
   }
   if (auto warning = describe_differing_pgs(damage)) status.warnings.push_back(std::move(*warning));
-  if (auto warning = describe_unknown_pools(damage)) status.warnings.push_back(std::move(*warning));
+  if (auto warning = describe_unknown_pools(map, damage)) {
+    status.warnings.push_back(std::move(*warning));
+  }
 }
 
 void add_waiting_substitutes(std::set<NodeId>& node_ids, const ClusterMap& map,

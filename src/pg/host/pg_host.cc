@@ -32,6 +32,12 @@ bool has_new_layout(const ClusterMap& previous_map, const ClusterMap& map) {
   });
 }
 
+// Returns whether `pg` results from a split that the monitors have neither made nor are bound to.
+bool is_split_lost(PoolInfo pool, PgId pg) {
+  advance_split_cursor(pool);
+  return !has_pg(pool, pg) && !has_split(pool, pg);
+}
+
 }  // namespace
 
 PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Messenger& messenger,
@@ -70,6 +76,7 @@ void PgHost::advance_map(const MapPointer& map) {
     }
   }
   if (is_layout_new) {
+    std::erase_if(unknown_pools_, [&](PoolId id) { return map->find_pool(id) != nullptr; });
     for (const PgId id : apply_layout()) changes[id] = {};
   }
   for (const PgAssignment& assignment : assignments_.advance_map(map)) {
@@ -372,7 +379,10 @@ void PgHost::maintain_pg(PgId id) {
   if (pg == nullptr) return;
   if (pg->is_member()) return pg->run_maintenance();
   // A cold start has undone its split, and with it every record that could release it.
-  if (is_outside_layout(*context_.map, id)) return;
+  if (is_outside_layout(*context_.map, id)) {
+    if (is_split_lost(*context_.map->find_pool(id.pool), id)) unknown_pools_.insert(id.pool);
+    return;
+  }
   const bool is_deleted = context_.map->get_settings().is_pool_deleted(id.pool);
   if (!is_deleted && context_.map->find_pool(id.pool) == nullptr) {
     maintain_unknown_pool(id.pool);
