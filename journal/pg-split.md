@@ -37,7 +37,7 @@ The pool has a `split_limit` and a `split_cursor`. The lower child keeps the par
 8. Keep children that the map lacks. After a cold start the map may show the parent again.
 9. An entry for the sibling's key takes its sequence number and changes no row.
 10. A vote that a key is absent or replaced refuses a key outside the pg's hash range.
-11. The test of rule 7, `check_layout()`, also guards every lookup, and every vote and request to a shard holder before the work and after it. A
+11. The test of rule 7, `check_layout()`, also guards every lookup and list of versions, and every vote and request to a shard holder before the work and after it. A
     split parent looks like an empty pg, and would confirm any absence. Only a read of a shard passes, from whichever set has it.
 12. Nobody compares or verifies a digest while its rows migrate. Lookups and scans are exact throughout, so other votes go on.
 
