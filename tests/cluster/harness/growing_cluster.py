@@ -122,7 +122,7 @@ class GrowthFaultInjector(CodedFaultInjector):
     def run_random_round(self):
         rounds = [self.run_overlap_round] * 4 + [
             self.run_absence_round, self.run_cold_start_round, self.run_recovery_round,
-            self.run_repair_round,
+            self.run_repair_round, self.run_lost_node_round,
         ]
         self.run_checked_round(self.random.choice(rounds))
 
@@ -208,6 +208,23 @@ class GrowthFaultInjector(CodedFaultInjector):
         self.start_all()
         self.start_split()
 
+    def run_lost_node_round(self):
+        """A node that was declared lost returns after a split, with its disk or an empty one."""
+        cluster = self.cluster
+        node = self.random.choice(cluster.nodes)
+        self.start_split()
+        self.sleep_briefly()
+        cluster.kill_daemons([node])
+        log_action("lost", node)
+        # The command is refused until the node is down and its pgs have peered without it.
+        wait_until(lambda: cluster.run_cli("node", "lost", node.id,
+                                           expected_exit_code=None).returncode == 0, "node lost")
+        self.start_split()
+        self.wait_for_split(max_wait_s=20)
+        if self.random.random() < 0.5:
+            cluster.wipe_directories([node])
+        self.start_all()
+
     def sleep_briefly(self):
         time.sleep(self.random.uniform(0, 1.2))
 
@@ -228,13 +245,13 @@ class GrowthFaultInjector(CodedFaultInjector):
 
     def start_other_change(self):
         self.random.choice([self.start_replica_change] * 3 + [
-            self.start_slot_moves, self.toggle_drain, self.start_coding, lambda: None])()
+            self.start_slot_moves, self.toggle_drain, self.start_coding, self.start_conversion])()
 
     def start_replica_change(self):
         pool = self.cluster.get_pool()
         is_limited = (pool["erasure_code"] or self.cluster.codes_later
                       or pool["failure_domain"] == "zone")
-        counts = {2, 3} if is_limited else {2, 3, 4}
+        counts = {2, 3} if is_limited else {1, 2, 3, 4, 5}
         count = self.random.choice(sorted(counts - {pool["target_replica_count"]}))
         log_action("start_replica_change", count)
         self.replica_count = min(self.replica_count, count)
@@ -244,6 +261,13 @@ class GrowthFaultInjector(CodedFaultInjector):
         if self.cluster.codes_later:
             log_action("start_coding")
             self.cluster.set_pool(*CODING_OPTIONS)
+
+    def start_conversion(self):
+        pool = self.cluster.get_pool()
+        if not pool["erasure_code"] and pool["target_replica_count"] <= ZONE_COUNT:
+            domain = "rack" if pool["failure_domain"] == "zone" else "zone"
+            log_action("start_conversion", domain)
+            self.cluster.set_pool("--failure-domain", domain)
 
     def toggle_drain(self):
         node = self.drained_node or self.random.choice(self.cluster.nodes)
@@ -273,8 +297,10 @@ class GrowthFaultInjector(CodedFaultInjector):
         return daemons
 
     def corrupt_files(self, pattern, byte_count):
-        node = self.random.choice([daemon for daemon in self.disk_fault_targets
-                                   if daemon.role == "node"])
+        nodes = [daemon for daemon in self.disk_fault_targets if daemon.role == "node"]
+        if not nodes:
+            return None
+        node = self.random.choice(nodes)
         with self.stop_for_disk_access(node) as (directory, _):
             paths = [path for path in sorted(directory.glob(pattern)) if path.stat().st_size]
             for path in self.random.choices(paths, k=byte_count) if paths else []:
