@@ -173,8 +173,14 @@ struct RequestRow {
   RequestId request_id;
   Sequence sequence = 0;
   MutationOutcome outcome = MutationOutcome::Applied;
+  // 1 plus the bits of the key hash that can select a pg, so that a split gives the row to only one
+  // child. It is 0 if unknown, as in a row that release 0.4 has stored or sent.
+  uint32_t key_hash_hint = 0;
 
-  friend bool operator==(const RequestRow&, const RequestRow&) = default;
+  friend bool operator==(const RequestRow& left, const RequestRow& right) {
+    return left.request_id == right.request_id && left.sequence == right.sequence &&
+           left.outcome == right.outcome;
+  }
 };
 
 }  // namespace reckon

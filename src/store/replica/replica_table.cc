@@ -82,7 +82,7 @@ void ReplicaTable::apply_change(Replica& replica, log_record::AppendEntry& chang
   RECKON_ASSERT(entry.get_sequence() == end + 1, "pg={} sequence={} end={}", change.pg,
                 entry.get_sequence(), end);
   replica.requests.remove_rows_after(end);
-  replica.requests.add_row({entry.request_id, entry.get_sequence(), entry.outcome});
+  replica.requests.add_row(make_request_row(entry));
   replica.state.pending.push_back(std::move(entry));
   replica.pending_locations.push_back(location);
 }
@@ -159,7 +159,7 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::InstallStage
   for (size_t index = 0; index < stage.tail.size(); ++index) {
     const LogEntry& entry = stage.tail[index];
     if (entry.get_sequence() <= state.committed) continue;
-    replica.requests.add_row({entry.request_id, entry.get_sequence(), entry.outcome});
+    replica.requests.add_row(make_request_row(entry));
     commit_entry(change.pg, state, entry, saved_stage.tail[index]);
   }
   state.committed = stage.get_end();
@@ -211,7 +211,7 @@ void ReplicaTable::apply_split(const log_record::SplitPg& change) {
   for (const PgId pg : {change.pg.get_lower_child(), change.pg.get_upper_child()}) {
     Replica& child = replicas_[pg];
     child.state = parent.state;
-    child.requests.copy_rows(parent.requests);
+    child.requests.inherit_rows(parent.requests, pg, change.pool_pg_count);
     child.pending_locations = parent.pending_locations;
     child.saved_stages = parent.saved_stages;
     child_pgs_.insert(pg);

@@ -1,5 +1,7 @@
 #include "store/replica/request_table.h"
 
+#include <bit>
+
 #include "common/assertion.h"
 #include "common/stored_value.h"
 #include "store/index/index_key.h"
@@ -8,14 +10,24 @@ namespace reckon {
 namespace {
 
 constexpr Sequence kMaxSequence = std::numeric_limits<Sequence>::max();
-// About 80 KiB. A scan also loads the block after its last row, which must fit in the block cache.
+// About 90 KiB. A scan also loads the block after its last row, which must fit in the block cache.
 constexpr size_t kMaxChunkRowCount = 4096;
+// The length of the longest hash prefix of a pg.
+constexpr uint32_t kHintBitCount = PgId::kSplitDepthShift;
 
 IndexKey make_chunk_key(PgId pg, Sequence end) {
   return IndexKey(IndexTable::Requests, pg.pool.value, pg.index, end);
 }
 
 }  // namespace
+
+RequestRow make_request_row(const LogEntry& entry) {
+  RequestRow row{entry.request_id, entry.get_sequence(), entry.outcome};
+  if (is_valid_key(entry.object.key)) {
+    row.key_hash_hint = 1 + (get_key_hash(entry.object.key) >> (64 - kHintBitCount));
+  }
+  return row;
+}
 
 std::optional<RequestRow> RequestTable::find_row(const RequestId& id) const {
   for (; hashed_count_ < rows_.size(); ++hashed_count_) {
@@ -39,7 +51,8 @@ void RequestTable::add_row(const RequestRow& row) {
   if (!rows_.empty() && row.sequence <= rows_.back().sequence) return;
   valid_through_ = std::min(valid_through_, row.sequence - 1);
   const RequestId& id = row.request_id;
-  rows_.push_back({id.client_id, id.number, row.sequence, id.creation_time, row.outcome});
+  rows_.push_back(
+      {id.client_id, id.number, row.sequence, id.creation_time, row.outcome, row.key_hash_hint});
   max_creation_time_ = std::max(max_creation_time_, id.creation_time);
 }
 
@@ -54,9 +67,14 @@ void RequestTable::merge_rows(const std::vector<RequestRow>& rows) {
   for (const RequestRow& row : merged_rows) add_row(row);
 }
 
-void RequestTable::copy_rows(const RequestTable& source) {
-  rows_ = source.rows_;
-  max_creation_time_ = source.max_creation_time_;
+void RequestTable::inherit_rows(const RequestTable& parent, PgId child, uint32_t pool_pg_count) {
+  const uint32_t prefix_bit_count = std::countr_zero(pool_pg_count) + child.get_split_depth();
+  const auto may_concern_child = [&](const PackedRow& row) {
+    const uint64_t prefix = uint64_t{row.key_hash_hint - 1} << prefix_bit_count >> kHintBitCount;
+    return row.key_hash_hint == 0 || prefix == child.get_hash_prefix();
+  };
+  std::ranges::copy_if(parent.rows_, std::back_inserter(rows_), may_concern_child);
+  max_creation_time_ = parent.max_creation_time_;
 }
 
 void RequestTable::remove_rows_after(Sequence sequence) {
@@ -88,8 +106,12 @@ void RequestTable::save_rows(Index& index, PgId pg) {
   });
   while (true) {
     const Sequence saved_end = chunk_ends_.empty() ? 0 : chunk_ends_.back();
-    const std::vector<RequestRow> rows = list_rows({saved_end, kMaxSequence}, kMaxChunkRowCount);
+    std::vector<RequestRow> rows = list_rows({saved_end, kMaxSequence}, kMaxChunkRowCount);
     if (rows.empty()) break;
+    // The index of a pool that has never split keeps the size and format of feature level 4.
+    if (pg.get_split_depth() == 0) {
+      for (RequestRow& row : rows) row.key_hash_hint = 0;
+    }
     chunk_ends_.push_back(rows.back().sequence);
     index.put_value(make_chunk_key(pg, chunk_ends_.back()), encode_stored(rows).view());
   }

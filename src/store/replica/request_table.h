@@ -10,6 +10,8 @@
 
 namespace reckon {
 
+RequestRow make_request_row(const LogEntry& entry);
+
 // The request rows of one pg, by ascending sequence number, in about 40 bytes each.
 class RequestTable {
  public:
@@ -30,8 +32,9 @@ class RequestTable {
   void add_row(const RequestRow& row);
   // Adds ascending `rows` at any position, in time linear in the number of rows from there on.
   void merge_rows(const std::vector<RequestRow>& rows);
-  // Requires that this table is empty.
-  void copy_rows(const RequestTable& source);
+  // Copies the rows of `parent` that may concern a key of `child`. Requires that this table is
+  // empty. `pool_pg_count` is PoolInfo::pg_count.
+  void inherit_rows(const RequestTable& parent, PgId child, uint32_t pool_pg_count);
   void remove_rows_after(Sequence sequence);
   // Removes the lowest rows for as long as their creation time is below `floor`.
   void expire_rows(ClusterTime floor);
@@ -49,9 +52,10 @@ class RequestTable {
     Sequence sequence = 0;
     ClusterTime creation_time;
     MutationOutcome outcome{};
+    uint32_t key_hash_hint = 0;
 
     RequestId get_id() const { return {client_id, number, creation_time}; }
-    RequestRow unpack_row() const { return {get_id(), sequence, outcome}; }
+    RequestRow unpack_row() const { return {get_id(), sequence, outcome, key_hash_hint}; }
   };
 
   // The index of a row in `rows_` plus the number of expired rows, modulo 2^32.

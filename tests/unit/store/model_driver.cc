@@ -20,8 +20,16 @@ PoolInfo make_split_pool(uint32_t split_depth) {
   return pool;
 }
 
+// With splits, the client id of a request is its key hash.
+bool is_sibling_request(PgId pg, const RequestRow& row) {
+  return pg.get_split_depth() > 0 &&
+         !get_hash_range(make_split_pool(0), pg).contains(row.request_id.client_id);
+}
+
 void remove_sibling_objects(PgId pg, ModelReplica& replica) {
   const HashRange range = get_hash_range(make_split_pool(0), pg);
+  std::erase_if(replica.requests,
+                [&](const auto& row) { return is_sibling_request(pg, row.second); });
   std::erase_if(replica.objects,
                 [&](const auto& object) { return !range.contains(get_key_hash(object.first)); });
 }
@@ -81,9 +89,12 @@ StoredObject ModelDriver::make_object(PgId pg, Sequence sequence) {
 }
 
 LogEntry ModelDriver::make_entry(PgId pg, Sequence sequence) {
-  return {{random_.draw_integer(1, 3), ++last_id_, model_.request_floor + ClusterTime::duration(2)},
-          random_.draw_bool(0.9) ? MutationOutcome::Applied : MutationOutcome::ConditionFailed,
-          make_object(pg, sequence)};
+  LogEntry entry{
+      {random_.draw_integer(1, 3), ++last_id_, model_.request_floor + ClusterTime::duration(2)},
+      random_.draw_bool(0.9) ? MutationOutcome::Applied : MutationOutcome::ConditionFailed,
+      make_object(pg, sequence)};
+  if (has_splits_) entry.request_id.client_id = get_key_hash(entry.object.key);
+  return entry;
 }
 
 void ModelDriver::apply_random_change() {
@@ -198,7 +209,9 @@ StoreModel ModelDriver::read_model() {
   for (const PgId pg : store.list_pgs()) {
     model.replicas[pg].state = store.get_replica(pg);
     for (const RequestRow& row : store.list_requests(pg, kAllSequences, kUnlimited)) {
-      model.replicas[pg].requests[row.sequence] = row;
+      // Whether a child has these depends on when its parent was last loaded from a checkpoint.
+      if (is_sibling_request(pg, row)) continue;
+      model.replicas[pg].requests[row.sequence] = {row.request_id, row.sequence, row.outcome};
     }
   }
   for (const PoolId pool : {PoolId{1}, PoolId{255}}) {

@@ -58,6 +58,35 @@ class StoreSplitTest : public SimulatedStoreTest {
   std::vector<StoredObject> objects_;
 };
 
+TEST_F(StoreSplitTest, EachRequestRowGoesToOneDescendantUnlessItLacksTheKeyHash) {
+  const ClusterTime time = get_store().get_request_floor() + ClusterTime::duration(1);
+  std::map<uint64_t, RequestId> ids_by_key_hash;
+  for (Sequence sequence = 1; sequence <= 200; ++sequence) {
+    LogEntry entry{{1, sequence, time},
+                   sequence % 2 == 0 ? MutationOutcome::Applied : MutationOutcome::ConditionFailed,
+                   make_test_object(std::to_string(sequence), sequence, 1)};
+    entry.object.info.sequence = sequence;
+    ids_by_key_hash[get_key_hash(entry.object.key)] = entry.request_id;
+    get_store().append_entry(kTestPg, std::move(entry));
+  }
+  get_store().commit_entries(kTestPg, 200);
+  const RequestId old_id{2, 1, time};
+  get_store().add_requests(kTestPg, {{old_id, 201}});
+  for (int depth = 0; depth < 3; ++depth) {
+    for (const PgId pg : get_store().list_pgs()) get_store().split_pg(pg, 1);
+    sync_changes();
+    ASSERT_TRUE(restart_store());
+  }
+
+  for (const PgId pg : get_store().list_pgs()) {
+    EXPECT_TRUE(get_store().find_request(pg, old_id));
+    for (const auto& [key_hash, id] : ids_by_key_hash) {
+      EXPECT_EQ(get_store().find_request(pg, id).has_value(),
+                key_hash >> 61 == pg.get_hash_prefix());
+    }
+  }
+}
+
 TEST_F(StoreSplitTest, ChildrenServeAtOnceAndTheMigrationWritesNoRecord) {
   options.checkpoint_interval_bytes = kGiB;
   ASSERT_TRUE(restart_store());
