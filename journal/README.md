@@ -16,6 +16,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [domain-conversion](domain-conversion.md) | A pool changes its failure domain in 16 steps | Replicated pools convert online |
 | [replica-count](replica-count.md) | A pool changes its replica count by one, in 16 steps, and the swap names the count | Model-checked; the count is reported once every pg has its copies |
 | [pg-split](pg-split.md) | A store refuses a pg whose parent or child it has | Freezing the parents was neither sufficient nor necessary; a split parent looks empty, so votes and shard holders refuse it too |
+| [autoscaling](autoscaling.md) | A pool gets its share of the disks, the data or the load, the last two within budgets | A split during a scan hid pgs from a drain; deltas now omit unchanged pools |
 
 ## Replication, peering and recovery
 
