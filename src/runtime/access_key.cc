@@ -25,8 +25,9 @@ std::string_view describe_access(PoolAccess access) {
 std::vector<NarrowRights> AccessKey::list_rights() const {
   std::vector<NarrowRights> all_rights;
   all_rights.reserve(pool_rights.size() + narrow_rights.size());
-  for (const auto& [pool_name, can_read, can_write] : pool_rights) {
-    all_rights.push_back({pool_name, "", can_read, can_write, /*can_delete=*/can_write});
+  for (const PoolRights& rights : pool_rights) {
+    all_rights.push_back(
+        {rights.pool_name, "", rights.can_read, rights.can_write, /*can_delete=*/rights.can_write});
   }
   all_rights.insert(all_rights.end(), narrow_rights.begin(), narrow_rights.end());
   return all_rights;
