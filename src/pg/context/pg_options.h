@@ -69,11 +69,11 @@ struct PgOptions {
   size_t request_page_row_count = 32768;
   // A stage carries the request rows that its receiver may lack, if they are fewer than this.
   size_t stage_request_row_count = 1024;
-  // The most copy pages that one node has in flight, their size without client traffic, and the
-  // size that one unit of the BackgroundPacer's window stands for.
+  // The most copy pages that one node has in flight, their size without client traffic, and their
+  // smallest size with it, which is a quarter of a unit of the BackgroundPacer's window.
   size_t recovery_concurrency = 32;
   uint32_t idle_copy_page_bytes = 512 * kKiB;
-  uint32_t busy_copy_page_bytes = 64 * kKiB;
+  uint32_t busy_copy_page_bytes = 16 * kKiB;
   // After this long, the substitute of a slow node copies the history, without which the pg
   // collects no chunk and purges no tombstone. Longer than SlowNodeOptions::max_period.
   Duration slow_holder_timeout = 1h;

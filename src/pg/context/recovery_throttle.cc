@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kMaxRepairPause = 500ms;
 // With steps of 1 MiB, encoding then still keeps up with a few MB/s of new objects on each node.
 constexpr Duration kMaxOptionalPause = 250ms;
+// A small window has many small pages, which fill a link with shorter queues than a few large ones.
+constexpr double kPagesPerUnit = 4;
 constexpr double kStepSizeWeight = 0.25;
 // The reported rate covers between half of this and all of it.
 constexpr Duration kRatePeriod = 20s;
@@ -46,15 +48,18 @@ RecoveryThrottle::RecoveryThrottle(Scheduler& scheduler, const PgOptions& option
 
 size_t RecoveryThrottle::get_permit_limit() const {
   const double window = pacer_.get_window(scheduler_.get_time());
-  return std::min(options_.recovery_concurrency,
-                  static_cast<size_t>(std::min(permit_limit_, window)));
+  const double limit = window >= BackgroundPacer::kMaxWindow
+                           ? permit_limit_
+                           : kPagesPerUnit * std::min(permit_limit_, window);
+  return std::min(options_.recovery_concurrency, static_cast<size_t>(limit));
 }
 
 size_t RecoveryThrottle::get_max_page_bytes() const {
   const double window = pacer_.get_window(scheduler_.get_time());
   if (window >= BackgroundPacer::kMaxWindow) return SIZE_MAX;
   const size_t page_count = std::min(granted_count_ + queue_.size(), get_permit_limit());
-  return options_.busy_copy_page_bytes * std::max(1.0, window / static_cast<double>(page_count));
+  return options_.busy_copy_page_bytes *
+         std::max(1.0, kPagesPerUnit * window / static_cast<double>(page_count));
 }
 
 void RecoveryThrottle::record_page(uint64_t page_bytes, size_t page_count, Duration duration) {
@@ -104,7 +109,7 @@ double RecoveryThrottle::count_steps_in_window() const {
   if (window >= BackgroundPacer::kMaxWindow) return window;
   const bool is_repair = queue_.begin()->first != kLowestPriority;
   const double step_bytes = is_repair ? repair_step_bytes_ : optional_step_bytes_;
-  return window / std::max(1.0, step_bytes / BackgroundPacer::kUnitBytes);
+  return window / std::max(1 / kPagesPerUnit, step_bytes / BackgroundPacer::kUnitBytes);
 }
 
 Duration RecoveryThrottle::get_pause() const {

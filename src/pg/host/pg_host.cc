@@ -16,6 +16,12 @@ constexpr size_t kMaintenanceSliceSize = 256;
 constexpr Duration kMaintenanceSliceInterval = 50ms;
 constexpr Duration kUploadDirectoryIdleTimeout = 1h;
 
+bool has_node_gone_out(const ClusterMap& previous_map, const ClusterMap& map) {
+  return std::ranges::any_of(map.get_nodes(), [&](const NodeInfo& node) {
+    return !map.get_liveness(node.id).is_in && previous_map.get_liveness(node.id).is_in;
+  });
+}
+
 // Returns whether the pg has ever had a write, committed or not.
 bool has_log_entries(const ReplicaState& state) {
   return state.get_end() > 0 || std::ranges::any_of(state.stages, [](const auto& entry) {
@@ -63,6 +69,10 @@ void PgHost::advance_map(const MapPointer& map) {
   const bool is_consecutive =
       context_.map && map->get_epoch().value == context_.map->get_epoch().value + 1;
   const bool is_layout_new = !is_consecutive || has_new_layout(*context_.map, *map);
+  // Substitutes then start to copy, although their activations continue.
+  if (is_consecutive && has_node_gone_out(*context_.map, *map)) {
+    maintenance_timer_.start(0s, maintenance_due_.get_callback());
+  }
   context_.map = map;
   context_.peering_pacer.advance_map(map);
 
@@ -357,7 +367,10 @@ Duration PgHost::get_peering_delay(PgId id, MonotonicTime start_time) const {
 
 Task<void> PgHost::run_maintenance() {
   while (true) {
-    co_await sleep_for(context_.scheduler, context_.options.maintenance_interval);
+    maintenance_timer_.start(context_.options.maintenance_interval,
+                             maintenance_due_.get_callback());
+    co_await maintenance_due_;
+    maintenance_due_ = {};
     for (PgId first_id;;) {
       const std::vector<PgId> ids = pgs_.list_pgs_from(first_id, kMaintenanceSliceSize);
       for (const PgId id : ids) maintain_pg(id);

@@ -123,6 +123,8 @@ class PgHost {
   std::map<PoolId, std::shared_ptr<UploadDirectory>> upload_directories_;
   // As in DamageReport.
   std::set<PoolId> unknown_pools_;
+  Future<> maintenance_due_;
+  Timer maintenance_timer_{context_.scheduler};
   TaskScope maintenance_task_;
   Timer resume_timer_{context_.scheduler};
   TaskScope read_tasks_;
