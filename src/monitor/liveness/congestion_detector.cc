@@ -35,16 +35,23 @@ void CongestionDetector::update_shares() {
   for (auto& [path, times] : times_by_path) medians[path] = compute_lower_median(std::move(times));
   for (const auto& [id, sample] : std::exchange(samples_, {})) {
     const Duration median = medians[sample.path];
-    if (sample.latencies.round_trip_time - median >= std::max(kMinExcess, median) &&
-        !sample.is_explained_by_stalls) {
+    const bool has_late_heartbeats =
+        sample.latencies.round_trip_time - median >= std::max(kMinExcess, median) &&
+        !sample.is_explained_by_stalls;
+    // Heartbeats overtake the queue for the CPU. Clients that took it for a broken link would all
+    // open connections, whose handshakes keep the node overloaded.
+    const Duration cpu_delay = sample.latencies.queue_delay >= kMinCpuDelay
+                                   ? std::min(sample.latencies.queue_delay, kMaxCpuDelay)
+                                   : 0s;
+    if (has_late_heartbeats || cpu_delay > 0s) {
       uint32_t& share = nodes_.try_emplace(id, SlowNode{id}).first->second.diverted_share;
       share = std::min(share + kShareIncrease, SlowNode::kWholeShare);
     }
     if (const auto entry = nodes_.find(id); entry != nodes_.end()) {
       // A hot key moves between its members, so a queue that has just drained may return.
-      entry->second.link_delay = std::max(
-          entry->second.link_delay * 7 / 8,
-          std::chrono::duration_cast<std::chrono::milliseconds>(sample.latencies.link_delay));
+      entry->second.link_delay = std::max(entry->second.link_delay * 7 / 8,
+                                          std::chrono::duration_cast<std::chrono::milliseconds>(
+                                              std::max(sample.latencies.link_delay, cpu_delay)));
     }
   }
 }

@@ -7,7 +7,7 @@
 
 namespace reckon {
 
-// Finds the nodes whose heartbeats wait in a queue on their link, as with a hot key, so that
+// Finds the nodes with a queue on their link or for their CPU, as with a hot key, so that
 // clients extend their timeouts and divide the reads between the members. A client meets one host
 // too rarely to learn that itself. The result is only a preference, and is not in the map. See
 // journal/slow-machines.md. Pure.
@@ -19,6 +19,10 @@ class CongestionDetector {
   // From this CpuReport::stalled_percent on, only a link delay shows congestion. SlowNodeDetector
   // handles the other causes.
   static constexpr uint32_t kMinStalledPercent = 5;
+  // A NodeLatencies::queue_delay in this range counts as a link delay, and a longer one as the
+  // maximum, because it is the age of a backlog and not the wait in it.
+  static constexpr Duration kMinCpuDelay = 100ms;
+  static constexpr Duration kMaxCpuDelay = 250ms;
   // In each update, the diverted share of a node grows by this much if it is slow, and otherwise
   // shrinks by 1. Diverting all reads at once would overload the next machine.
   static constexpr uint32_t kShareIncrease = 12;

@@ -64,8 +64,9 @@ void SimulatedSocket::run_handshake_step(SimulatedTransport& transport, Handshak
 }
 
 Phase SimulatedSocket::get_read_phase() const {
-  const bool is_replication = channel_ == Channel::Data && transport_.key_.role == Role::Node &&
-                              peer_transport_->key_.role == Role::Node;
+  const bool is_replication =
+      channel_ == Channel::Data && transport_.key_.role == Role::Node &&
+      (peer_transport_->key_.role == Role::Node || peer_transport_->key_.role == Role::Monitor);
   return channel_ == Channel::Control || is_replication ? Phase::HighPriorityRead
                                                         : Phase::NormalRead;
 }

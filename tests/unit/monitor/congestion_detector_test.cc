@@ -16,7 +16,9 @@ class CongestionDetectorTest : public testing::Test {
       for (uint32_t id = 0; id < round_trip_times.size(); ++id) {
         detector_.record_heartbeat(
             NodeId{id}, ConnectionId{id % 2},
-            {.latencies = {.round_trip_time = round_trip_times[id], .link_delay = link_delay},
+            {.latencies = {.queue_delay = id == 3 ? queue_delay_of_node_3 : 0s,
+                           .round_trip_time = round_trip_times[id],
+                           .link_delay = link_delay},
              .cpu = CpuReport{.stalled_percent = stalled_percent}});
       }
       const std::vector<SlowNode>& nodes = detector_.list_slow_nodes(time_);
@@ -32,6 +34,7 @@ class CongestionDetectorTest : public testing::Test {
 
   std::vector<Duration> round_trip_times = std::vector<Duration>(10, 10ms);
   Duration link_delay{};
+  Duration queue_delay_of_node_3{};
   uint32_t stalled_percent = 0;
 
  private:
@@ -47,6 +50,15 @@ TEST_F(CongestionDetectorTest, DivertsReadsGraduallyAndReturnsThemSlowly) {
   round_trip_times[3] = 10ms;
   EXPECT_EQ(run_for(16s), (Shares{{3, SlowNode::kWholeShare / 2}}));
   EXPECT_EQ(run_for(16s), Shares());
+}
+
+TEST_F(CongestionDetectorTest, NodeWithABacklogForItsCpuIsListedDespiteTimelyHeartbeats) {
+  stalled_percent = 20;
+  queue_delay_of_node_3 = 90ms;
+  EXPECT_EQ(run_for(1s), Shares());
+  queue_delay_of_node_3 = 5s;
+  EXPECT_TRUE(run_for(500ms).contains(3));
+  EXPECT_EQ(get_listed_link_delay(), CongestionDetector::kMaxCpuDelay);
 }
 
 TEST_F(CongestionDetectorTest, RoundTripsAcrossAnOutageMakeNoNodeSlow) {
