@@ -32,4 +32,4 @@ the length of the outage. In one of 1,500 seeds with deployment faults, a client
 request id could not change, and the put ended as `outcome_unknown`, which misses P9.
 
 Clients now ignore the time of a monitor that knows no leader, and ask a node, through that monitor if necessary. That costs a round trip before an idle client's first write during
-an election. The test is `ServiceDelay.MonitorWithoutALeaderGivesNoClientItsClusterTime`. A follower that is ahead and has a leader was not examined.
+an election. The test is `SurvivingMonitor.WithoutALeader*`. A follower that is ahead and has a leader [passes its time on](bugs/TIME-7.md).

@@ -57,6 +57,21 @@ The mean share of a node takes 2.27 s on its link, or 2.5 s beside the clients' 
 Preferring the faster source gained nothing, and was removed. **The targets were not balanced.** A weight correction that takes 5 of a node's 20 new pgs away also moves a quarter of its 150 old ones. It needs
 exceptions for single pgs in the map, or more pgs; the excess falls with the square root of their number.
 
+### Smaller pages
+
+A window of two 64 KiB pages leaves a link idle whenever both wait at their sources. It is now divided into pages of 16 KiB or more, and a node starts to copy in the epoch that marks a node out.
+
+| Variant, one seed unless three are listed | Half, s | 90%, s | Last, s | Worst second's write p99, ms |
+|---|---|---|---|---|
+| Before | 4.90 | 7.50 | 7.60 | 384 |
+| Maintenance every 100 ms | 4.30 | 5.80 | 7.50 | 546 |
+| That, and pages of 16 KiB | 3.30 | 4.70 | 5.75 | 451 |
+| Pages of 8 KiB instead | 3.35 | 5.00 | 5.45 | 449 |
+| 16 KiB, and twice the gain | 3.10 | 4.85 | 5.60 | 624 |
+| **Kept** | 3.40, 3.40, 3.20 | 4.65, 5.15, 5.35 | 6.35, 5.75, 6.15 | 265, 327, 446 |
+
+That is 2.3 to 2.5 times the least time, so the aim of 2 is still missed. The largest share alone takes 1.65 times the least. The real runs below precede this change.
+
 ### Real processes
 
 Three alternating runs on a machine that was also compiling, so only the rows with slow links are reliable. The nodes are on tmpfs, behind `tbf` queues of 50 ms, with 16 KiB objects and the `video` mix.

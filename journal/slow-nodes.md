@@ -44,12 +44,12 @@ without a fault, 67 ms with `--max-slow-percent 0`, and 24 ms with `--fault movi
 
 - **"A threshold relative to the median is safe under any load."** On 15 virtual machines with four nodes and four cores each, 15% idle, the
   first version had a read and write p99 of 262 and 557 ms, against 102 and 311 ms for 0.4 (with half the steal). Load itself stalled the nodes. A marked
-  node looked recovered, its load made the next one slow, and the median rose from 7 to 28% with a fifth of the nodes marked. A slow node now needs four times
-  the median, the limit shrinks near saturation, and no node replaces another there. One seed of `--separate --machine-nodes 4 --machine-cores 2 --nodes 60 --racks 15
+  node looked recovered, its load made the next one slow, and the median rose from 7 to 28% with a fifth of the nodes marked. A slow node then needed four times
+  the median, the limit shrank near saturation, and no node replaced another there. One seed of `--separate --machine-nodes 4 --machine-cores 2 --nodes 60 --racks 15
   --pgs 1024 --clients 40 --slowdown 30 --steal 0.12 --steal-ms 10 --sync-ms 5 --warmup 10 --duration 40 --fault kill` gives the table below.
   On virtual machines that correction [came too late](#bursts).
 
-  | Read / write p99, ms | No flags | First version | Kept |
+  | Read / write p99, ms | No flags | First version | That correction |
   |---|---|---|---|
   | `--rate 9500` | 116 / 929 | 117 / 802 | 108 / 840 |
   | `--rate 10500` | 154 / 1,512 | 342 / 1,026 | 136 / 1,106 |
@@ -74,14 +74,13 @@ and meanwhile a machine with 49 to 68% could not be marked.
 | Read steal from `/proc/stat` | Not built. It misses a noisy neighbor in the same kernel, and falls with the load as the stalls do. |
 | Limit by the machines' idle time | Not built. It stayed at 1.0 to 1.1 cores of four while the median latency doubled, so it says nothing near saturation. |
 | Limit the rate of marking | Not built. A moving set of slow nodes needs a tenth of the nodes within a second. |
-| Take the pressure from the upper quartile of the healthy nodes, without delay (kept) | [Two fifths fewer markings](where-the-time-goes.md#does-a-limit-that-follows-the-upper-quartile-stop-the-marking-in-bursts). Surplus nodes return faster in a large cluster, and are chosen by their stalls when they had load. |
+| Take the pressure from the upper quartile of the healthy nodes, without delay | [Two fifths fewer markings](where-the-time-goes.md#does-a-limit-that-follows-the-upper-quartile-stop-the-marking-in-bursts). Surplus nodes return faster in a large cluster, and are chosen by their stalls when they had load. |
 
 The next machines were faster, and showed the opposite case. The median stayed at 0 to 2%, so there was no pressure, and bursts of steal with 17 to 30% stalls filled the limit and
-then replaced each other: up to 263 markings in 45 s. The margin now grows from 20 to 32 points as the limit fills.
-The simulated fixed and moving sets above keep their write p99 of 8 and 24 ms. At full size, one run then had 123 markings and 264 epochs, so the churn remains.
+then replaced each other: up to 263 markings in 45 s. The margin then grew from 20 to 32 points as the limit fills.
+The simulated fixed and moving sets above kept their write p99 of 8 and 24 ms. At full size, one run then had 123 markings and 264 epochs, so the churn remained.
 
-On real processes, the moving set now misses its target of 3. These are write p99 over the healthy one, with the first table's setup but a window of 20 s, in which the set moves every 10 s.
-The growing margin is the likely cause of the difference, and was not measured by itself.
+On real processes, the moving set then missed its target of 3. These are write p99 over the healthy one, with the first table's setup but a window of 20 s, in which the set moves every 10 s.
 
 | Alternating with | That commit | de48d0ea |
 |---|---|---|
@@ -90,6 +89,25 @@ The growing margin is the likely cause of the difference, and was not measured b
 
 Nodes that are down also counted toward the limit, because a zone failure had marked 62 nodes in 3 s. With that rule no node could be marked while a zone was down. In the next two zone
 failures, about 2,000 operations failed instead of none, and a machine that lost 2.6 cores kept its pgs. Those machines had more steal, so the cause is not proved, but the rule was removed.
+
+## One threshold
+
+**Wrong guess:** that the growing margin caused that miss. The leader's log showed the limit instead. With one group marked, the other nodes had 4 to 7% stalls, which counted as pressure and
+lowered the limit to two or three nodes. In six runs, at most three of the second group's five nodes were marked, 10 s after the first, and hardly any of the third group. Those runs stayed slow throughout.
+
+The pressure, the upper quartile, the spread, the moving means and the growing margin are gone. A node leaves at 33% stalls and four times the median. It returns after its period, or after an eighth of it
+if its stalls had outlasted its load or the limit is reached. The constant separates the real bursts (17 to 30%) from the slow machines (49 to 68%), and the ratio is the feedback near saturation.
+
+| Option | Result |
+|---|---|
+| A threshold of 25% | In the simulator's moving set, write p99 was 212 and 226 ms, against 250 and 183. It would mark the bursts. |
+| Return early above half of the limit | 162 and 178 ms, since the second move then meets a cluster with more capacity. Not kept: real slow machines look healthy without load, and would cycle. |
+| Return early if the stalls had continued without load (kept) | Has that effect on a moving set only. |
+| Withhold the lease from 25% on | Not built. It saves 0.25 s, but every burst would delay its node's reads. |
+
+Before that early return, the two real runs without hypervisor steal had write p99 ratios of 3.26 and 3.20, with every slow node marked in about 1 s. The second move was the worse one, with a median of 8 to 11%.
+In the saturated simulation above, read and write p99 were 107 and 935 ms at `--rate 9500`, against 105 and 862 just before, and 197 and 1,175 ms at 10,500, against 190 and 1,460.
+At full size and with little steal, two `video` runs of 4bda95b0 had 20 and 24 markings.
 
 ## Costs
 

@@ -184,7 +184,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [STORE-40](STORE-40.md) | Open | An irreparable object keeps the garbage of its segment |
 | [STORE-41](STORE-41.md) | Open | On a small btrfs disk, a fast fill uses up the reserve |
 | [STORE-50](STORE-50.md) | Open | `node extract` reports a loss after the crash of a busy node |
-| [SVC-1](SVC-1.md) | Partly fixed | P9 is missed when several faults coincide |
+| [SVC-1](SVC-1.md) | Fixed | P9 is missed when several faults coincide |
 | [SVC-2](SVC-2.md) | Fixed | A recurring one-way partition makes puts time out |
 | [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |
 | [SVC-4](SVC-4.md) | Partly fixed | Calls time out in a closed loop over many clients |
@@ -216,7 +216,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [TIME-4](TIME-4.md) | Fixed | The longest lifetime overflowed to 1 s |
 | [TIME-5](TIME-5.md) | Fixed | The first put after a restart failed at once |
 | [TIME-6](TIME-6.md) | Fixed | Deletions were late by up to the object's age |
-| [TIME-7](TIME-7.md) | Open | A monitor gives clients a time that is ahead of the nodes' |
+| [TIME-7](TIME-7.md) | Fixed | A monitor gives clients a time that is ahead of the nodes' |
 | [FUTURE-WAITER](FUTURE-WAITER.md) | Fixed | A second waiter replaced the first on a `Future` |
 | [deposed-leader-change-id](deposed-leader-change-id.md) | Fixed | A deposed leader refuses the id of an executed change |
 | [refused-membership-change](refused-membership-change.md) | Fixed | A refused membership change executes later |

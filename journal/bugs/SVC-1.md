@@ -85,7 +85,7 @@ Seeds 9403492 and 9403582 missed the bound at 405c2df. In both, an idle client p
 | The first reply of a node ended that silence. The node had a mark of a lost packet that was 77 or 24 s old, so the client assumed the end of a cut-off, and congestion. | Only a loss during the silence counts. | `LossesOfAnEarlierFault*`: 6.9 s without both changes |
 | In congestion a successful ping selected no relay, and a relay served only the operation that had found it. The others waited for the budget, which polls used up. | A relay is a new path for every operation ([attempt-policy.md](../attempt-policy.md)). | `RelayThatOneOperationFinds*`: 3.7 s without it |
 
-**Still open.** Of 4,000 seeds from 72000000, on the first version of that policy, two missed the bound. 56 stalls took 3 to 4 s, and 2 took 4 to 5 s. In 72003724, three of the pg's four members were cut off from
+**Isolated successors.** Of 4,000 seeds from 72000000, on the first version of that policy, two missed the bound. 56 stalls took 3 to 4 s, and 2 took 4 to 5 s. In 72003724, three of the pg's four members were cut off from
 the core. After an election the leader marked the primary down at 3.0 s, and its successor only then began to search for paths to its peers. The client's requests
 reached the pg, which refused them as peering. The servers find such nodes one after another. In 72003878, an election
 preceded the marking down of a node without a path to its peers, at 4.7 s.
@@ -98,9 +98,11 @@ only two of five monitors, while the leader fails.
 | Reach each other | 2.8 to 3.5 s | The primary asks them to relay, and their failed pings start their own searches. |
 | Reach no node | 7.0 s; 10.5 s with R = 5 | Each is found only as the primary. The member in the core probes nothing until it is the primary itself. |
 
-The second row is the expected failure. The election is not its cause: it overlaps the first search. A fix must make a node of the core search early,
-since its failed pings reveal up to 12 further nodes at once. None was built. A trigger in the leader races with the marking down of the reporter, after which
-nobody probes it, and one in each sealed member would add pings to every failure of a rack.
+The election is not the cause of the second row: it overlaps the first search. A trigger that makes others probe the reporter would race with its marking down, and one in each
+sealed member would add pings to every failure of a rack.
+
+Instead, while the leader finds an isolated node that is up and sends heartbeats, its replies make every node ping two random others. The other isolated nodes then report themselves together.
+That row now takes 3.2 to 3.3 s with eight seeds. With that change, 200 seeds from 111000000 had no miss; the required 4,000 have not been run.
 
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.
 The earlier relays also made more calls to hot keys fail, which has been corrected ([SVC-7](SVC-7.md)).

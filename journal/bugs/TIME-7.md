@@ -5,7 +5,9 @@ Found by `reckon_simulator --seed 5341 --coded --deployment-faults` at commit e0
 **Symptom.** One monitor ran through an outage of the other servers. 85 s after its end, that monitor gave an idle client the time 214 s,
 while the nodes had 151 s. One attempt of the client's put was unanswered and the next was refused, so the put ended with an unknown outcome.
 
-**Suspected cause.** A monitor gives clients the later of two clocks, and nodes only the one that heartbeats advance. If it knew only the
-other, `LeaderClock`, before the outage, that one stays ahead until the monitor restarts.
+**Cause.** A follower that ran through the outage is ahead. Its time reached the leader, and so the nodes, only with the heartbeats that it relayed. If no node
+sent it any, it stayed ahead and gave that time to clients. It also had a second clock for them, which never reached the leader.
 
-**Open.** It has no test. A scenario that restarted a follower and withheld its heartbeats before an outage of 100 s did not reproduce it.
+**Fix.** A monitor has one clock, and a follower exchanges it with the leader in both directions every 200 ms.
+
+**Test.** `SurvivingMonitor.WithALeaderGivesNoClientATimeAheadOfTheNodes`. The seed itself no longer replays.
