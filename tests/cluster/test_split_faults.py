@@ -67,7 +67,8 @@ def test_growing_pool_loses_and_leaks_nothing(start_routed_cluster, seed):
                            "--timeout=5", uses_narrow_key=seed % 4 < 2)
     load = Load(cluster, "--timeout=5s", "--size=5000", rate=200)
     injector = GrowthFaultInjector(cluster, seed)
-    for _ in range(ROUND_COUNT):
+    injector.run_checked_round(injector.run_overlap_round)
+    for _ in range(ROUND_COUNT - 1):
         injector.run_random_round()
         load.wait_for_writes(50)
     load.stop_and_check()
