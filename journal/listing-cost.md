@@ -18,6 +18,23 @@ for the list timeout of 500 ms.
 - **The last eighth of a round is hedged** (`ListRound`), after 60 ms or twice the time of the others. A fixed percentile would hedge nearly every
   page on 300 nodes, and one hedge is up to one request for each pg of the slow node. The first complete answer counts, and never parts of both.
 
+## Measurement
+
+`listing_cost --nodes 60 --pgs 8192`, which has as many pgs on a node as 41,000 would on 300. The machine was busy with builds, so the
+figures are only indicative. Each version ran twice; the second runs were consecutive. No store had had a checkpoint, so no scan read RocksDB.
+**The required fifth on 300 nodes has not been measured.**
+
+| | 405c2df | With these changes |
+|---|---|---|
+| Node CPU for one listing at a time, ms | 27.1, 24.7 | 8.8, 6.9 |
+| With 32 at once | 9.8, 9.8 | 2.3, 2.0 |
+| Client CPU for one at a time, ms | 4.7, 4.6 | 3.1, 2.9 |
+| Longest listing while a node is paused, ms | 554, 563 | 67, 64 |
+| `delete --prefix` of 15,000 keys, per second (second run only) | 18,900 | 32,000 |
+
+With 1,024 pgs the node CPU only fell from 10.2 to 7.0 ms, and from 2.4 to 1.6 with 32 at once (one run each): a lone request then
+costs a node about as much as a get.
+
 ## Not built
 
 | Option | Why |

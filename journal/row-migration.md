@@ -38,6 +38,15 @@ and a digest that a scan has produced cannot prove that a scan was complete ([ve
 A step moves 128 rows, and then pauses for three times its duration, or as long while a scan waits. Without a waiter, it also
 pauses while a checkpoint is behind. It continues in a full store, which could not be drained otherwise.
 
+## Measurement
+
+One node with 2 million objects went from 128 to 512 pgs, on a machine with a load average above 100. Its rows moved once, at
+12,500 a second and about 35 us of CPU each. A verified load of 2,000 operations a second had no error in the first 40 s, but its read p99 was 50 ms against
+3.7 ms before. A doubling with 200,000 objects gave 7 to 9 ms against 3.2. These are single runs; `density split` repeats the second, and has
+not run on an idle machine.
+
+The first run also showed that every child waited for its small second source until all large ones had moved. Pgs now finish one at a time.
+
 ## Costs
 
 - A get in a migrating pg probes the location table once more for each source.
