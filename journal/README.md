@@ -50,6 +50,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [hot-keys](hot-keys.md) | Clients wait by the reported link delay, and prefer the shorter queue | Simulated failures near capacity fall from thousands to between 9 and 36 |
 | [hot-objects](hot-objects.md) | Members check the version, and cache nodes serve the data | A hot object is not bound by the links of its members |
 | [object-cache](object-cache.md) | Each node caches small objects by key | About 700,000 cached gets/s instead of 386,000 to 445,000, for up to 128 MiB a node |
+| [listing-cost](listing-cost.md) | Ask one replica of each pg on few nodes, visit no pg, and hedge | A page still wakes most nodes |
 | [listing](listing.md) | The client assigns pgs to members, and nodes cache ranges of deleted keys | 2.4 to 4 ms a page with 10,000 or a million objects |
 | [coded-repair](coded-repair.md) | All holders of a pg reconstruct, and single shards are paced | Under load, a rack takes 2.5 times its least time |
 | [coded-reads](coded-reads.md) | Shards for each record, not packed stripes | A coded get costs 3.5 times the CPU of a replicated one |
@@ -122,8 +123,9 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [relocation-segments](relocation-segments.md) | Compaction copies to separate segments | 1.10 to 1.38 device bytes per byte put instead of 1.30 to 2.70, with short-lived objects |
 | [disk-io](disk-io.md) | io_uring, with direct writes for large objects and bulk loads | Nearly twice the uncached reads of disk threads, and the 1 MiB appends of buffered writes |
 | [full-disk](full-disk.md) | A reserve file, and start-up and peering that need no free block | A node on a full disk starts and serves reads |
-| [location-table](location-table.md) | A table from key hash to record, saved as index rows | At 26 million objects, an uncached get takes 16 us instead of 111, and one read |
+| [location-table](location-table.md) | A table from key hash to record, saved as index rows | At 47 million objects, an uncached get takes 29 us instead of 101, and one read |
 | [sequential-scrub](sequential-scrub.md) | Read segments in order | About 18 times as fast for small objects, in one run |
+| [row-migration](row-migration.md) | A split leaves the parent's rows as a source, and moves them in the background | Children serve at once, and may split again meanwhile |
 | [shard-rows](shard-rows.md) | One index row for each shard | The store holds shards in the same log and index as replicas |
 | [segment-reuse](segment-reuse.md) | Removed segments become new ones, without zero fill | A lone small put writes half the log bytes |
 | [cold-compaction](cold-compaction.md) | Garbage that has stopped growing is compacted | Cold data takes 1.1 times its live bytes |
