@@ -3,12 +3,14 @@
 #include "map/map_update.h"
 #include "map/placement.h"
 #include "protocol/pg_record_messages.h"
+#include "protocol/preferred_monitor.h"
 
 namespace reckon {
 namespace {
 
 // As in NodeOptions and MonitorOptions.
 constexpr Duration kHeartbeatInterval = 100ms;
+constexpr uint32_t kHeartbeatsPerProbe = 10;
 constexpr Duration kLeaderTimeout = 3s;
 constexpr Duration kLeaseDuration = 300ms;
 
@@ -62,35 +64,46 @@ Task<void> NodeGroup::run_node(Node& node) {
       co_await node.call_leader(RegisterNodeRequest{.node = info, .process_nonce = 1});
   ++progress_.operation_count;
 
-  const NodeReport report{.usage = {.capacity_bytes = 16384 * kGiB, .used_bytes = 10240 * kGiB},
-                          .latencies = {.round_trip_time = 6ms, .write_latency = 1ms},
-                          .cpu = CpuReport{}};
   co_await sleep_for(loop_, Duration(loop_.generate_random() % kHeartbeatInterval.count()));
-  for (;; co_await sleep_for(loop_, kHeartbeatInterval)) {
+  for (uint32_t count = id;; ++count) {
+    co_await sleep_for(loop_, kHeartbeatInterval);
     if (is_silent(node)) continue;
     if (!std::exchange(node.has_reached_leader, false)) {
       node.monitor_index = (node.monitor_index + 1) % kMonitorCount;
+    } else if (node.monitor_index != node.preferred_index && count % kHeartbeatsPerProbe == 0) {
+      tasks_.spawn(send_heartbeat(node, node.preferred_index, reply.boot_id));
     }
-    tasks_.spawn(send_heartbeat(node, {.node_id = node.id,
-                                       .boot_id = reply.boot_id,
-                                       .map_stamp = node.map_stamp,
-                                       .access_key_version = 1,
-                                       .report = report}));
+    tasks_.spawn(send_heartbeat(node, node.monitor_index, reply.boot_id));
   }
 }
 
-Task<void> NodeGroup::send_heartbeat(Node& node, HeartbeatRequest request) {
-  const Address& address = setup_.addresses[node.monitor_index];
+Task<void> NodeGroup::send_heartbeat(Node& node, uint32_t monitor_index, BootId boot_id) {
+  const HeartbeatRequest request{
+      .node_id = node.id,
+      .boot_id = boot_id,
+      .map_stamp = node.map_stamp,
+      .access_key_version = 1,
+      .report = {.usage = {.capacity_bytes = 16384 * kGiB, .used_bytes = 10240 * kGiB},
+                 .latencies = {.round_trip_time = 6ms, .write_latency = 1ms},
+                 .cpu = CpuReport{}}};
+  const bool is_probe = monitor_index != node.monitor_index;
+  const Address& address = setup_.addresses[monitor_index];
   const MonotonicTime send_time = loop_.get_time();
   const Result<HeartbeatReply> reply =
       co_await node.messenger.call(address, request, {kLeaderTimeout, Channel::Control});
   const Duration latency = loop_.get_time() - send_time;
+  if (is_probe) {
+    if (!reply || !reply->has_reached_leader || latency >= kHeartbeatInterval / 2) co_return;
+    node.monitor_index = monitor_index;
+  }
   ++progress_.heartbeat_count;
   if (!reply || is_silent(node)) co_return;
   progress_.renewal_count += reply->lease && latency < kLeaseDuration - kHeartbeatInterval;
   raise_maximum(progress_.max_heartbeat_latency, latency);
   if (reply->has_reached_leader && address == setup_.addresses[node.monitor_index]) {
     node.has_reached_leader = true;
+    node.preferred_index =
+        select_preferred_monitor(node.id, kMonitorCount, reply->commit_stamp.ballot.proposer.value);
     node.leader.set_monitor(address);
   }
   apply_update(node, reply->map_update);

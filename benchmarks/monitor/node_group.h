@@ -25,12 +25,14 @@ class NodeGroup {
     NodeId id;
     MapStamp map_stamp;
     uint32_t monitor_index = id.value % kMonitorCount;
+    uint32_t preferred_index = monitor_index;
     bool has_reached_leader = true;
     std::array<bool, kMonitorCount> is_watching{};
   };
 
   Task<void> run_node(Node& node);
-  Task<void> send_heartbeat(Node& node, HeartbeatRequest request);
+  // Follows HeartbeatSender, which also probes the preferred monitor.
+  Task<void> send_heartbeat(Node& node, uint32_t monitor_index, BootId boot_id);
   Task<void> watch_map(Node& node);
   void apply_update(Node& node, const MapUpdate& update);
   bool is_silent(const Node& node) const;

@@ -4,6 +4,8 @@
 
 #include "common/event_counter.h"
 #include "protocol/link_messages.h"
+#include "protocol/preferred_monitor.h"
+#include "runtime/backoff.h"
 
 namespace reckon {
 namespace {
@@ -12,6 +14,7 @@ constexpr Duration kWarningInterval = 10s;
 constexpr Duration kLinkTestInterval = 1s;
 constexpr size_t kTestedLinkCount = 2;
 constexpr Duration kStandbyConnectInterval = 10s;
+constexpr Duration kPreferenceCheckInterval = 500ms;
 
 }  // namespace
 
@@ -29,6 +32,7 @@ HeartbeatSender::HeartbeatSender(const NodeOptions& options, Scheduler& schedule
       key_denials_(scheduler),
       timer_(scheduler) {
   tasks_.spawn(maintain_standby_connections());
+  tasks_.spawn(move_to_preferred_monitor());
 }
 
 Task<void> HeartbeatSender::maintain_standby_connections() {
@@ -38,6 +42,53 @@ Task<void> HeartbeatSender::maintain_standby_connections() {
       messenger_.get_transport().connect(address, Channel::Control);
     }
   }
+}
+
+Task<void> HeartbeatSender::move_to_preferred_monitor() {
+  Backoff backoff(kPreferenceCheckInterval, kStandbyConnectInterval);
+  while (true) {
+    co_await sleep_for(scheduler_, kPreferenceCheckInterval);
+    const std::optional<size_t> index = find_preferred_index();
+    if (!index) {
+      backoff.reset();
+    } else if (co_await probe_monitor(monitors_.get_addresses()[*index])) {
+      RECKON_COUNT_EVENT("node_moved_to_preferred_monitor");
+      monitor_index_ = *index;
+      record_leader_contact(get_monitor_address());
+    } else {
+      co_await sleep_for(scheduler_, backoff.get_next_delay(scheduler_));
+    }
+  }
+}
+
+std::optional<size_t> HeartbeatSender::find_preferred_index() const {
+  const MapPointer& map = maps_.get_map();
+  if (!map || map->get_nodes().size() < options_.min_balanced_node_count ||
+      !is_monitor_confirmed_) {
+    return std::nullopt;
+  }
+  // The addresses are those of the map's monitors.
+  const size_t monitor_count = monitors_.get_addresses().size();
+  const size_t leader_index = std::ranges::find(map->get_monitors(), leader_id_, &MonitorInfo::id) -
+                              map->get_monitors().begin();
+  const size_t index = select_preferred_monitor(options_.node_id, monitor_count, leader_index);
+  return index == monitor_index_ % monitor_count ? std::nullopt : std::optional(index);
+}
+
+Task<bool> HeartbeatSender::probe_monitor(Address address) {
+  if (is_stalled(address)) co_return false;
+  const MonotonicTime send_time = scheduler_.get_time();
+  const Result<HeartbeatReply> reply = co_await messenger_.call(
+      address, build_heartbeat(), {options_.leader_timeout, Channel::Control});
+  const Duration latency = scheduler_.get_time() - send_time;
+  co_return reply.has_value() &&
+      reply->has_reached_leader&& latency < options_.heartbeat_interval / 2;
+}
+
+HeartbeatRequest HeartbeatSender::build_heartbeat() {
+  HeartbeatRequest request = handler_.build_heartbeat();
+  request.report.lacks_leader_contact = maps_.get_max_map_age() >= kMaxLeaderContactAge;
+  return request;
 }
 
 void HeartbeatSender::restart_heartbeats() {
@@ -88,8 +139,7 @@ void HeartbeatSender::record_leader_contact(const Address& address) {
 void HeartbeatSender::send_heartbeat() {
   const Address& address = get_monitor_address();
   const MonotonicTime send_time = scheduler_.get_time();
-  HeartbeatRequest request = handler_.build_heartbeat();
-  request.report.lacks_leader_contact = maps_.get_max_map_age() >= kMaxLeaderContactAge;
+  const HeartbeatRequest request = build_heartbeat();
   // It would arrive late. If only the replies are lost, it would keep up a node that gets no map.
   if (is_stalled(address)) return;
   connections_[address] = messenger_.get_transport().connect(address, Channel::Control);
@@ -98,6 +148,7 @@ void HeartbeatSender::send_heartbeat() {
                     key_denials_.record_result(address, send_time, reply);
                     if (!reply) return handle_failure(address, reply.error());
                     if (reply->has_reached_leader && address == get_monitor_address()) {
+                      leader_id_ = reply->commit_stamp.ballot.proposer;
                       record_leader_contact(address);
                     }
                     if (reply->suspects_partition) ping_random_nodes();

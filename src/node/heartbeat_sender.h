@@ -11,6 +11,9 @@ namespace reckon {
 // It moves to the next monitor after an interval in which the current one did not reach the leader.
 // A late reply from an earlier monitor still counts, so an unnecessary move costs nothing. The
 // node's other requests to the leader follow the path of its heartbeats.
+//
+// A new leader answers before its followers do, so an election moves most nodes to it. Each node of
+// a large cluster therefore moves on to its preferred monitor, once that one works.
 class HeartbeatSender {
  public:
   class Handler {
@@ -34,9 +37,15 @@ class HeartbeatSender {
   const Address& get_monitor_address() const;
   // A node moves when the network or the monitors are slow, and must not then wait for a handshake.
   Task<void> maintain_standby_connections();
+  Task<void> move_to_preferred_monitor();
+  // Returns nothing unless the node should move.
+  std::optional<size_t> find_preferred_index() const;
+  // Sends an additional heartbeat, and returns whether it has reached the leader without delay.
+  Task<bool> probe_monitor(Address address);
   bool is_stalled(const Address& address) const;
   void select_next_monitor();
   void record_leader_contact(const Address& address);
+  HeartbeatRequest build_heartbeat();
   void send_heartbeat();
   void handle_failure(const Address& address, const Error& error);
   void ping_random_nodes();
@@ -49,6 +58,8 @@ class HeartbeatSender {
   const MapFollower& maps_;
   Handler& handler_;
   size_t monitor_index_;
+  // Of the last reply from a leader.
+  MonitorId leader_id_;
   // The connection of the last heartbeat to each monitor.
   std::map<Address, ConnectionId> connections_;
   // The current monitor has reached the leader since it was selected.

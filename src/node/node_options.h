@@ -38,6 +38,8 @@ struct NodeOptions {
   bool uses_read_leases = true;
 
   Duration heartbeat_interval = 100ms;
+  // From this many nodes on, each moves to its preferred monitor whenever that works.
+  size_t min_balanced_node_count = 100;
   // Bounds one request to the monitor leader, including redirections.
   Duration leader_timeout = 3s;
   // While it gets no lease, the node reports its witness state to every monitor at this interval.

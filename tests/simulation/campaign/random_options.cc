@@ -159,6 +159,7 @@ ClusterOptions draw_cluster_options(SeededRandom& random, bool is_coded) {
   draw_monitor_options(random, options.monitor);
   options.node.map_history = options.monitor.map_history;
   draw_pg_options(random, options.node.pg);
+  vary_option(random, options.node.min_balanced_node_count, {0});
   draw_store_options(random, options.store);
   options.client.chunk_size = random.draw_element({300, 1500});
   vary_option(random, options.client.max_pipelined_read_size, {16, 256});
