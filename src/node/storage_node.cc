@@ -324,9 +324,12 @@ Task<void> StorageNode::move_pgs_to_peers(Callback<> on_moved) {
     co_await sleep_for(scheduler_, options_.heartbeat_interval);
   }
   for (const PgId pg : store_.list_pgs()) {
-    // An empty pg may peer minutes later.
+    // After a large change of the map, an empty pg may peer minutes later.
     const Replica* const replica = pg_host_->find_replica(pg);
-    if (replica == nullptr || replica->has_log_entries()) co_await wait_until_replaced(pg);
+    if (replica == nullptr || replica->has_log_entries() ||
+        pg_host_->get_context().peering_pacer.draw_empty_pg_delay() == 0s) {
+      co_await wait_until_replaced(pg);
+    }
   }
   on_moved();
 }

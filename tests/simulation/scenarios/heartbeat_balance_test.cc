@@ -28,7 +28,8 @@ TEST(HeartbeatBalance, NewLeaderEndsUpWithHalfOfAShare) {
   senders.clear();
   cluster.run_for(1s);
   for (const SimulatedMonitor& monitor : cluster.get_monitors()) {
-    EXPECT_THAT(senders[&monitor.get_machine()], testing::SizeIs(&monitor == cluster.find_leader() ? 2 : 5));
+    EXPECT_THAT(senders[&monitor.get_machine()],
+                testing::SizeIs(&monitor == cluster.find_leader() ? 2 : 5));
   }
   EXPECT_EQ(cluster.get_latest_map()->get_epoch(), epoch);
 }
