@@ -26,7 +26,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [activation-witnesses](activation-witnesses.md) | Members persist their activation's commit, unless every monitor has it | No cold start loses an activation; 3 syncs per pg instead of 6 with all monitors up |
 | [seal-quorum-out-members](seal-quorum-out-members.md) | After all members restart, peering also waits for one that is out | Fixes lost writes in 2 of 2,000 seeds; a destroyed member needs `node lost` |
 | [rack-peering](rack-peering.md) | Idle pgs peer later, and an attempt has fewer round trips | Write p99 of a rack flap falls from 860 to 90 ms; contended hosts still missed the SLO |
-| [empty-pgs](empty-pgs.md) | After a large change, an empty pg peers on demand or slowly | Empty pools send no message in the first 5 s of a failover or a power-on |
+| [empty-pgs](empty-pgs.md) | After a large change, an empty pg peers on demand or slowly | Empty pgs send no message in the first 5 s of a large failover; a power-on with data is no faster |
 | [rack-return](rack-return.md) | Clients avoid a returned node for 2 s; connecting before registering was tried and removed | With faster detection and peering, write p99 on 600 nodes falls from 582 to at most 246 ms |
 | [range-recovery](range-recovery.md) | Copy newest first, and store a placeholder for a corrupt object | Claims stay true, and one corrupt object no longer stops recovery |
 | [rebuild-rate](rebuild-rate.md) | Direct writes, more pages in flight, one lookup per page | 4 KiB objects rebuild at 608 to 760 MiB/s instead of 261 to 294; large ones gain nothing |

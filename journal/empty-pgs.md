@@ -21,11 +21,20 @@ delays only background work. A node learns of a power-on from the monitors' gene
 The primary omits a deferred pg from its heartbeats, and the leader counts it as a routine failover: the pg is `peering`, and the health `degraded`. If it lacks a seal quorum, it is still `blocked`.
 
 **A member sends a sealed notice only if the primary can need one.** Every follower of a pg without a write since its activation sent one after 5, 15 and 45 s. Followers start an activation only with its first
-append, so they all counted as waiting. Each notice needed a connection in the direction that peering does not use: a power-on of 600 nodes opened 108,000 connections, of which
+append, so they all counted as waiting. Each notice needed a connection in the direction that peering does not use. A slow power-on of 600 nodes opened 108,000 connections, of which
 peering needs about 60,000. A notice is useful only from a process that has staged an attempt with the current members, and has sealed it since.
 
 **A node skips the placement of a pg in which a node of its own rack ranks better.** That takes about 4 hashes instead of 600, for 39 of 40 pgs. The better node also stands in for the members in the
 [tracker](assignment-tracking.md), so the first failure of another rack makes a node place under 300 of 32,768 pgs instead of 6,500. Placement was 9% of the CPU time of a power-on.
+
+## Results
+
+**The power-on of a pool with data is not measurably faster** ([figures](../docs/scale.md#power-on)); the aim was half the time. The nodes used 119 to 143 s of CPU time, against 112 to 180. The profile that
+suggested the notices and the placement came from an overloaded machine, where the power-on took 25 s. On an idle one it takes 7 s, so most pgs have peered before the first notice at 5 s. The rest of that
+profile is flat: for each pg, two connections, two seals, three durable stages and two calls to the monitors.
+
+One run created 4,095 default pools on 600 nodes, 64 at a time, and the cluster was not healthy 120 s later. Its logs were not kept. If that load had nodes marked down, the deferral explains it:
+163,808 pgs take up to 330 s. A rack failure beside those pools was therefore not measured in that run.
 
 ## Not built
 

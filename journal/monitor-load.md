@@ -91,6 +91,24 @@ newer than its members, and one iteration with many requests would again do all 
 Epochs that change pools or nodes are still applied at once, because a pg that has not moved would look for them in the
 wrong map. No timeout causes such an epoch, so they feed nothing back.
 
+## 3,840 nodes and 262,144 pgs
+
+The benchmark now keeps the default timeouts, peers the pgs that each epoch changes, and fails the leader's zone. [docs/scale.md](../docs/scale.md) has the figures. **The aim of half a core for an
+idle leader is missed, with 69%.** No change below was timed alone, and the earlier monitors were not run on the idle machine.
+
+| Cost | Change |
+|---|---|
+| A snapshot copied every record three times on the loop | The loop shares the encoded records, and a background thread writes the snapshot and any replacement of the log |
+| Thousands of registrations, each of which visits every node, ran in one batch | A batch of edits ends after 50 ms |
+| Ticks took 19% of the idle leader's samples, mostly in tree lookups | Per-node state is in arrays, and from 2,000 nodes on the tick interval grows by 10 us a node |
+| After an election, nearly all nodes stayed on the new leader: 15% against 2.6% of a core with 720 nodes | Nodes move on to a preferred monitor: 11% against 9%, on a busy machine |
+
+On a busy machine, the idle leader used 62% and each follower 37%, so the leader now gets half of a share. The idle machine then showed 66% for a follower, or
+41 us for each heartbeat, which is about twice the busy machine's cost. The likely cause, not tested, is the event loop's polling: at 16,000 messages a second nearly every wait is below
+its limit of 250 us. Without it, what remains is one TCP read and write for each heartbeat, 42% of the leader's samples.
+
+Monitors that lack CPU time do not degrade gradually. Three times on the busy machine, heartbeats took 3 s and 90% or more of the leases were late for 20 s or longer.
+
 ## Checkpoints
 
 Iterations of 0.4 to 0.8 s remained on that core, about every 10 s. In the third run above, one got a node marked down after

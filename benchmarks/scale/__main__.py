@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from . import costs, empty_pools, flap, growth, operation_cost, overload, power_on, stalls, zone
+from . import costs, flap, growth, operation_cost, overload, power_on, stalls, zone
 from .options import Options, Report
 
 
@@ -52,8 +52,6 @@ def create_parser() -> argparse.ArgumentParser:
     add_scenario("startup", costs.measure_startup, node_count=1000)
     add_scenario("power-on", power_on.measure_power_on, object_count=100_000).add_argument(
         "--empty-pgs", dest="empty_pg_count", type=int, default=0, help="in a second pool")
-    add_scenario("empty-pools", empty_pools.measure_empty_pools, duration_s=10).add_argument(
-        "--pools", dest="pool_count", type=int, default=4095)
     add_scenario("idle", costs.measure_idle, duration_s=10)
     add_scenario("steady", costs.measure_steady)
     add_scenario("hot-key", costs.measure_hot_key, node_count=12, pg_count=512, rate=0,
