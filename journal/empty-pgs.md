@@ -2,7 +2,7 @@
 
 ## Problem
 
-4,096 default buckets have 131,072 pgs, four times those of a pool for 600 nodes. A rack failure gives a fifth of them new members, and the
+Thousands of buckets can have more pgs than the pool that holds the data. A rack failure gives a fifth of them new members, and the
 [pacer](rack-peering.md) started them all within 5 s, beside the pgs that clients wait for. After a power loss, all of them peered at once.
 
 ## Decisions
@@ -33,8 +33,8 @@ peering needs about 60,000. A notice is useful only from a process that has stag
 suggested the notices and the placement came from an overloaded machine, where the power-on took 25 s. On an idle one it takes 7 s, so most pgs have peered before the first notice at 5 s. The rest of that
 profile is flat: for each pg, two connections, two seals, three durable stages and two calls to the monitors.
 
-One run created 4,095 default pools on 600 nodes, 64 at a time, and the cluster was not healthy 120 s later. Its logs were not kept. If that load had nodes marked down, the deferral explains it:
-163,808 pgs take up to 330 s. A rack failure beside those pools was therefore not measured in that run.
+One run created 4,095 default pools on 600 nodes, 64 at a time, and the cluster was not healthy 120 s later. Its logs were not kept. One possible cause is that the load had nodes marked down,
+since deferred pgs then take up to 2 ms for each pg of the cluster. A rack failure beside those pools was therefore not measured in that run.
 
 ## Not built
 

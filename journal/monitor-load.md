@@ -104,7 +104,7 @@ idle leader is missed, with 69%.** No change below was timed alone, and the earl
 | After an election, nearly all nodes stayed on the new leader: 15% against 2.6% of a core with 720 nodes | Nodes move on to a preferred monitor: 11% against 9%, on a busy machine |
 
 On a busy machine, the idle leader used 62% and each follower 37%, so the leader now gets half of a share. The idle machine then showed 66% for a follower, or
-41 us for each heartbeat, which is about twice the busy machine's cost. The likely cause, not tested, is the event loop's polling: at 16,000 messages a second nearly every wait is below
+41 us for each heartbeat, against 29 us on the busy machine. The likely cause, not tested, is the event loop's polling: at 16,000 messages a second nearly every wait is below
 its limit of 250 us. Without it, what remains is one TCP read and write for each heartbeat, 42% of the leader's samples.
 
 Monitors that lack CPU time do not degrade gradually. Three times on the busy machine, heartbeats took 3 s and 90% or more of the leases were late for 20 s or longer.
