@@ -37,6 +37,18 @@ idempotent, and a follower already asked for a watermark that it had missed.
 With 256 pgs, many pairs of these nodes are busy enough to keep their connection. With 1,024 pgs, one run each on a busy machine gave 10.8 and 8.5 packets.
 Loopback has no tunnel and no interrupts, so it shows no gain in CPU time. That goes to about 20 wake-ups, each of an idle virtual CPU.
 
+## A congested link
+
+The timeout of a datagram ignored the extension that every other timeout between nodes gets from a congested link. A failover's burst therefore moved the peers of a slow
+machine to their connections for 10 s, which kept its link full. These are write p99 in ms of `OneSlowMachineFailsNoOperation`, for seeds 1 to 4:
+
+| Packet rate of the slow link | Without the extension | With it |
+|---|---|---|
+| 17% of the others, as in the test | 1,144, 139, 188, 167 | 103, 116, 112, 151 |
+| 14% | 289, 2,218, 689, 1,326 | 2,979, 463, 397, 783 |
+
+The extension arrives only with a later heartbeat reply, so a slower link still overflows ([SVC-4](bugs/SVC-4.md)).
+
 ## Failed: immediate commit notices
 
 An idle pg sent its notices with the reply to the client, which saves the timer's wake-up. ed33e2f6 has that. In the simulator's test

@@ -46,8 +46,9 @@ bool PeerDatagramSender::try_send_request(NodeId node_id, const Frame& request,
     peer.next_trial_time = time + kTrialInterval;
     on_reply = nullptr;
   }
+  // On a congested link, the connection would only add a duplicate and acknowledgements.
   client_.call_with_frame(
-      *target, request, kReplyTimeout,
+      *target, request, kReplyTimeout + messenger_.get_timeout_extension(),
       [this, node_id, on_reply = std::move(on_reply)](const Result<Bytes>& reply) mutable {
         record_reply(node_id, reply);
         if (on_reply) on_reply(reply);
