@@ -160,8 +160,7 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
 
 // Meanwhile the connection of the last ping can finish its handshake, and the relay stays checked.
 Task<void> LinkProber::wait_for_next_round(NodeId id, MonotonicTime earliest_time) {
-  while (scheduler_.get_time() < earliest_time ||
-         scheduler_.get_time() + kBudgetPeriod < budget_time_) {
+  while (!try_start_round(earliest_time)) {
     if (links_.at(id).relay) {
       co_await search_relay(id);
     } else {
@@ -169,7 +168,13 @@ Task<void> LinkProber::wait_for_next_round(NodeId id, MonotonicTime earliest_tim
       co_await sleep_for(scheduler_, kRoundCost * (1 + scheduler_.generate_random() % 8));
     }
   }
-  budget_time_ = std::max(budget_time_, scheduler_.get_time()) + kRoundCost;
+}
+
+bool LinkProber::try_start_round(MonotonicTime earliest_time) {
+  const MonotonicTime now = scheduler_.get_time();
+  if (now < earliest_time || now + kBudgetPeriod < budget_time_) return false;
+  budget_time_ = std::max(budget_time_, now) + kRoundCost;
+  return true;
 }
 
 Future<Result<PingRequest::Reply>> LinkProber::ping_directly(NodeId id, Link& link) {
@@ -204,8 +209,13 @@ Task<void> LinkProber::ask_relay_candidates(NodeId id) {
   Link& link = links_.at(id);
   ping_through_connected_servers(id, link);
   if (co_await wait_for_relay(id, kSearchStepInterval)) co_return;
-  while (!try_start_wide_search(id)) {
+  for (MonotonicTime probe_time = scheduler_.get_time(); !try_start_wide_search(id);) {
     if (co_await wait_for_relay(id, kSearchStepInterval)) co_return;
+    // With hundreds of broken links this wait is long, and must not hide their repair.
+    if (!try_start_round(probe_time + kMaxRoundInterval)) continue;
+    probe_time = scheduler_.get_time();
+    messenger_.get_transport().close_stalled_connections(get_destination(id));
+    std::ignore = ping_directly(id, link);
   }
   ping_through_nodes(id, link, kCandidateCount);
   if (co_await wait_for_relay(id, kSearchStepInterval)) co_return;

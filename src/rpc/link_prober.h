@@ -56,6 +56,8 @@ class LinkProber final : private CallRouter {
   void watch_connection(NodeId id, Link& link, ConnectionId connection);
   Task<void> probe_link(NodeId id, Duration delay);
   Task<void> wait_for_next_round(NodeId id, MonotonicTime earliest_time);
+  // Charges one round to the budget, unless it is exhausted or `earliest_time` has not come.
+  bool try_start_round(MonotonicTime earliest_time);
   bool needs_probes(NodeId id, const Link& link) const;
   Future<Result<PingRequest::Reply>> ping_directly(NodeId id, Link& link);
   Task<void> search_relay(NodeId id);
