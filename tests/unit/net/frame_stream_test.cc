@@ -99,7 +99,10 @@ TEST_F(FrameStreamTest, IoThreadsCompleteAndInspectAFrameWithoutTheLoop) {
   };
   client_.enqueue(expected);
   offload_large_frames(client_);
-  wait_until([&] { return !serve_stream(server_) || server_.has_partial_frame(); });
+  // The I/O threads can complete the frame before this thread has seen it as partial.
+  wait_until([&] {
+    return !serve_stream(server_) || server_.has_partial_frame() || progress_count_ == 1;
+  });
   wait_until([&] { return progress_count_ == 1; });
   EXPECT_TRUE(inspected_body == expected.body);
   ASSERT_TRUE(serve_stream(server_));
