@@ -48,6 +48,13 @@ doubling for as long as a rack flaps.
 | `monitor recover` | Capping a child's uncertain locator count at 1 still refused a child that had none (1 in about 5,000 seeds). Nodes now finish the migration first, and a parent's count is compared with the shards of its whole range. |
 | Status | An upper child has no former member, so each batch made the health `unavailable` for a moment. |
 
+## At 600 nodes
+
+[scale.md](../docs/scale.md#growth) has the figures, from one run each. Growth misses the flap SLO, and a bulk load into a new pool makes
+puts time out. Wrong guess: that a window of moving children suffices as pacing. It held on 60 nodes at 1,000 puts a second. On 600 nodes that share one
+disk, the same load without splits already has a p50 of 41 ms, and the splits add peering, copies and a map file on every node for each epoch. Which of the three
+dominates was not measured. The pool had only 1,541 pgs after 43 s. The window should shrink when the nodes' write latency rises, and a batch should avoid the second after a failover.
+
 ## Not done
 
 The upper child is placed anew at once, so a doubling moves half of a pool even where the balance needs less. Each doubling of a
