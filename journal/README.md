@@ -218,4 +218,4 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [promise-audit](promise-audit.md) | Models that did not write the product check histories against its promises | No history showed a lost write; directed tests found defects, and some runs missed P9 |
 | [ci-duration](ci-duration.md) | Unity builds, and no clang-tidy run for unchanged inputs | About 100 translation units instead of 641 |
 | [cost-of-fixes](cost-of-fixes.md) | Keep the fixes of 0.4, and do not tune | Gets and puts are level with 0.3, and `video` is 6% slower |
-| [fault-check-0.5](fault-check-0.5.md) | A model that did not write the changes checks histories under faults | 14.8 million operations had no violation; reading found a stale answer and a leak |
+| [fault-check-0.5](fault-check-0.5.md) | A model that did not write the changes checks histories under faults | No random run found a violation; directed tests found a stale answer, lost shards, a leak, and request rows that each split multiplied |

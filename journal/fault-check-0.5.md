@@ -85,7 +85,58 @@ Garbage outlasts a failover. After deleting every object, 28 runs counted the sh
 | 1, without it, and with a killed put | Only the 35 of that put, after 33 minutes. The run ended within the 5 minutes between scans for expired uploads, so their collection was not observed. |
 | 1 later run with only a killed put, idle | All 133 stayed for the 30 minutes, and none was left after 35. `CodedUploadTest` simulates that, aborts and expiry. |
 
+## Splits and replica counts
+
+A store cannot undo a split, so a third tester checked splits, autoscaling and changes of the replica count, at commits from 823659dc to 6eb2db85.
+The machine's load average was 40 to 220 on 32 cores, so no latency was judged.
+
+| Finding | Result |
+|---|---|
+| Each doubling copied the request rows of the last 60 s to both children. After 400,000 puts of 100 bytes, a split from 1 to 64 pgs took five nodes to 1.0 to 1.8 GB each. | Fixed in e270dab3; see the next table |
+| After the reversal of a decrease, `pool list` showed `replica_count` 3 with 750 of 900 copies | Fixed in 52228de3 |
+| After `monitor lost --accept-data-loss` from before a split, the pool never served again, and status showed only a peering pg | Since ab0963ec it names `monitor recover`, which restored every object |
+| Health was at times `unavailable` during a split, with every node up | Fixed in 8613a019 |
+
+Probes found all four, and no random run did. The first was noticed in `top`, during a test that passed.
+
+| 300,000 puts of 100 bytes on six nodes, and then 2,048 pgs | Runs | Peak memory of a node |
+|---|---|---|
+| Split at once, before the fix | 2 | 550 to 621 MB |
+| Split at once, with the fix's first version | 2 | 302 to 357 MB |
+| The same, after the rows had expired | 1 | 306 to 353 MB |
+| Created with 2,048 pgs | 1 | 100 to 131 MB |
+
+The cause of the difference between the last two rows was not examined.
+
+**The recorder had gaps.** Its listings had at most 8 keys, its uploads one part, no call outlasted a few epochs, no object had a lifetime, and
+it accepted any number of timeouts. It now covers those, and `static_objects.py` keeps comparing listings of thousands of keys with their first versions, ETags and times.
+Tests show that the checks reject an early expiry, a changed version, a missing part or upload, and a listing that lacks, repeats or reorders a key.
+
+| Runs of a variant of `test_split_faults.py`, most with 7 rounds | Calls of the C++, Python and S3 clients | Operations of `reckon bench` | Long listings |
+|---|---|---|---|
+| 27, of which 1 at the last commit | 550,266 | 654,225 | 2,532 |
+
+- **Pools:** 12 nodes in 3 zones, from 2 to at most 1,024 pgs, with 2 to 5 replicas. They were replicated, 4+3 or converted under load, to that code or another failure domain. Some runs used a key with a prefix.
+- **Faults, during the changes:** kills, pauses and partitions of nodes, racks, zones and monitors; empty, old, full and corrupt disks; destroyed zones; drains; `node lost`; nodes that missed two doublings;
+  cold starts on an old monitor disk; `monitor recover` from an old backup.
+- **Afterwards:** every key was read, the scrub found nothing, the static objects survived R-1 wiped nodes, and all objects were deleted.
+
+No answer was wrong, no acknowledged write was lost, and no daemon crashed. Further single runs had the same result:
+
+- 36 shutdowns of ext4 or XFS without a flush, each within a second of `pool set --pgs` on a coded pool.
+- 24 rounds of kills and index rebuilds that began during the row migration of 400,000 objects.
+- Autoscaling from 1 to 512 pgs under faults, hot objects, a key that may not delete, a node that returns without a free block, and 16,384 nearly empty pgs.
+- `test_split_deletions.py`, which aims at each deletion, and the way from release 0.4 to a coded, split zone pool in `test_upgrade.py`.
+
+Six runs failed. Four had errors in the new harness, such as three wiped nodes beside a pool with three replicas. One without faults had three S3 errors, two of them timeouts: a node
+with three times the others' weight got too little CPU time, and the runs turn off slow marks for that. The sixth found shards left over, as below.
+
+**Garbage outlasts a split, as it does a failover.** In 5 runs, up to 1,130 shards of deleted objects remained after 45 s, despite `node ok-to-stop`. A restart of all nodes erased them in the three that tried it. In another, the periodic
+check erased the last of 64 after 446 s.
+
+Only the simulator covers a cold start that loses a split's cursor, since no partition could be timed between the two commits. Splits on more than 14 nodes, and of pools with one replica, were not checked here.
+
 ## Not covered
 
 P5 to P7, the time bound of P9, quotas, the upgrade of a stopped cluster older than 0.4, and a power loss that tears a sector. For coded pools also:
-more than 15 nodes, relabelled hosts, lifecycle rules under faults, and stores of more than a few hundred megabytes. `pg reset` was only checked to refuse them.
+more than 15 nodes, relabelled hosts, lifecycle rules under faults, and stores of more than a few hundred megabytes.

@@ -34,6 +34,9 @@ and a digest that a scan has produced cannot prove that a scan was complete ([ve
 - **Only the child with the key decides an undecided entry** in `node extract`, and only its own and its ancestors' records restore a lost row.
   Its sibling may have committed an entry that it discarded.
 - Shard sets use the same table. Their listings and digests wait for the whole set.
+- **A request row goes to one child.** At first both got every row of the last 60 s, so the doublings behind a bulk load [multiplied them](fault-check-0.5.md#splits-and-replica-counts).
+  A row now has 20 bits of its key hash. Saving those 3 bytes in every checkpoint broke two space bounds of the store's tests, so only children save them.
+  A node that restarts in the minute before a pool's first split therefore still gives the rows of its checkpoint to both.
 
 A step moves 128 rows, and then pauses for three times its duration, or as long while a scan waits. Without a waiter, it also
 pauses while a checkpoint is behind. It continues in a full store, which could not be drained otherwise.
