@@ -26,6 +26,8 @@ Pg& PgTable::add_pg(Replica replica) {
 }
 
 void PgTable::erase_pg(PgId id) {
+  // A suspended pg may still have waiting requests, whose callbacks must run.
+  find_pg(id)->resume_work();
   pgs_.erase(id);
   ids_.erase(id);
 }

@@ -74,5 +74,35 @@ TEST_F(UrgentPeering, PrimaryLogsTheStepAndThePeerThatItWaitsFor) {
           "slow peering: pg={} .* total_ms=3000 step=stage peer={} .*stage_ms=", pg, d.get_id())));
 }
 
+class SlowMapPreparation : public Scenario {
+ protected:
+  SlowMapPreparation()
+      : Scenario([](ClusterOptions& options) {
+          options.pool.replica_count = 1;
+          options.node.pg.map_slice_size = 1;
+          options.node.pg.map_slice_interval = 200ms;
+          options.node.pg.activation_timeout = 20s;
+        }) {}
+};
+
+// REC-62. The other pool's pgs prolong the preparation of a map beyond `maintenance_interval`.
+TEST_F(SlowMapPreparation, PgThatIsDroppedWhileSuspendedFailsItsWaitingRequests) {
+  CreatePoolRequest pool = cluster.get_options().pool;
+  pool.name = "other";
+  pool.pg_count = 64;
+  ASSERT_TRUE(cluster.wait_for(cluster.call_admin(pool)));
+  wait_for_convergence();
+  put_value(a, "key", "old");
+  a.crash();
+  wait_until([&] { return !b.get_map()->get_liveness(a.get_id()).is_up; });
+
+  const MutateFuture reply = start_mutation(b, make_put("key", "new"));
+  wait_until([&] { return count_events("pg_request_waited_for_peering") > 0; });
+  wait_until([&] { return get_pg_host(b).find_replica(pg)->is_released(); });
+  start_nodes({a});
+  wait_until([&] { return get_pg_host(b).find_replica(pg) == nullptr; });
+  EXPECT_EQ(wait_for_outcome(reply), "not_pg_owner");
+}
+
 }  // namespace
 }  // namespace reckon::simulation
