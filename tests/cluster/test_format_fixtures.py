@@ -36,6 +36,8 @@ class RestoredCluster(UnstartedCluster):
 def check_monitor_state(cluster, expected):
     for pool in expected["map"]["pools"]:
         pool.update({"protected": False, "quota_bytes": None, "state": "active"} | pool)
+        pool.update({"autoscale": False, "target_pg_count": pool["pg_count"],
+                     "target_replica_count": pool["replica_count"]} | pool)
         for name in ("erasure_code", "encode_after_s", "min_coded_size_bytes"):
             pool.setdefault(name, None)
     for node in expected["map"]["nodes"]:
@@ -45,6 +47,8 @@ def check_monitor_state(cluster, expected):
     assert cluster.query_json("node", "show", 0)["store_id"] == (
         expected["map"]["nodes"][0]["store_id"]
     )
+    for key in expected["keys"]:
+        key.setdefault("no_delete", False)
     assert cluster.query_json("key", "list") == expected["keys"]
     assert not cluster.query_json("damping")["damping"]
     reader_path = cluster.directory / "reader.toml"
