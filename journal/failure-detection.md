@@ -59,3 +59,12 @@ the time spent down every 10 s. A timestamp would be cheaper, but the timer excl
 failure of a whole rack. An election thus delays `out` by at most 10 s, and restarts a running hold-down.
 
 See also [rack-failure.md](rack-failure.md) and [degraded-nodes.md](degraded-nodes.md).
+
+## A burst of link delay hid an isolation
+
+Two of 10,000 seeds missed P9. In one, 18 nodes reported for 4 s that nothing reached a primary, and it stayed up. One of its heartbeats had shown a queue, with a timeout extension of
+562 ms, after which the leader ignored such reports for 5 s. It now ignores them for three extensions, and at most 5 s. The wrong guesses were the client's choice of a relay and its
+estimate of packet loss.
+
+In the other seed, a client with many concurrent operations did not repeat a put for 2 s after its pg served again. That resembles [CLIENT-50](bugs/CLIENT-50.md). An unrelated change
+re-rolled the seed before it was diagnosed; it is seed 4416 at commit 6eb2db85.

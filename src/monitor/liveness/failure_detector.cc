@@ -9,6 +9,8 @@
 namespace reckon {
 namespace {
 
+// Reports of isolation are ignored for this many timeout extensions after a queue on a link.
+constexpr int kBacklogExtensionCount = 3;
 constexpr int kOverloadTimeoutFactor = 4;
 // For widespread silence with no other sign of overload. It leaves 3.6 s of the bound of P9.
 constexpr int kSilenceTimeoutFactor = 2;
@@ -66,9 +68,11 @@ void FailureDetector::record_heartbeat(NodeId id, Heartbeat heartbeat) {
   const Duration extension = observation.get_timeout_extension();
   if (extension > 0s) observation.congested_until = now_ + options_.overload_duration;
   // A shorter queue fails no search for a relay, and variation in the monitors' own response time
-  // looks the same.
+  // looks the same. One short burst must not hide an isolation for the whole bound of P9.
   if (extension > CallRouter::kStallCheckDelay) {
-    observation.backlogged_until = observation.congested_until;
+    observation.backlogged_until =
+        std::max(observation.backlogged_until,
+                 std::min(observation.congested_until, now_ + kBacklogExtensionCount * extension));
   }
 }
 
