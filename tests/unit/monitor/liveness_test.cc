@@ -241,6 +241,15 @@ TEST_F(LivenessTest, ShortLinkQueueOnlyDelaysTheMarkDownOfAnIsolatedNode) {
   EXPECT_THAT(collect_down_nodes(600ms), ElementsAre(0));
 }
 
+TEST_F(LivenessTest, BurstOfLinkDelayHidesAnIsolationForThreeExtensions) {
+  get_node(kNode).report.latencies.link_delay = 95ms;
+  simulation_.run_for(300ms);
+  get_node(kNode).report.latencies = {};
+  nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
+  EXPECT_THAT(collect_down_nodes(1500ms), IsEmpty());
+  EXPECT_THAT(collect_down_nodes(1s), ElementsAre(0));
+}
+
 TEST_F(LivenessTest, IsolatedNodeWithLongRoundTripsHasTimeToReportItsLinkDelay) {
   get_node(kNode).report.latencies.round_trip_time = 700ms;
   nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
