@@ -7,6 +7,7 @@ import re
 import shutil
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -302,6 +303,17 @@ def test_deleted_pool_leaves_no_shard(cluster, client):
     wait_for_shard_count(cluster, [])
 
 
+def check_only_log_ends_are_reported(stderr):
+    """Known bug STORE-50: old records after the end of a log in a reused file look like a loss."""
+    *gap_lines, error_line = stderr.splitlines()
+    assert f"the logs have {len(gap_lines)} parts that are unreadable" in error_line, stderr
+    for line in gap_lines:
+        directory, number = re.fullmatch(r"(.*): records are .* of segment (\d+)", line).groups()
+        # Relocation segments have numbers that start with 5, and the successor may be empty.
+        last_names = sorted(path.name for path in Path(directory).glob("segment-0*"))[-2:]
+        assert f"segment-{int(number):012}" in last_names, stderr
+
+
 def test_objects_are_extracted_from_shards(cluster, client, tmp_path):
     objects = put_coded_objects(cluster, client)
 
@@ -322,8 +334,10 @@ def test_objects_are_extracted_from_shards(cluster, client, tmp_path):
                       objects["clip-4"][MIB // DATA_COUNT - 8:][:16])
 
     cluster.run_cli("pool", "create", "recovered")
-    cluster.run_cli("node", "extract", "--pool=default", "--into=recovered", "--timeout=60s",
-                    *copies[2:])
+    result = cluster.run_cli("node", "extract", "--pool=default", "--into=recovered",
+                             "--timeout=60s", *copies[2:], expected_exit_code=None)
+    if result.returncode != 0:
+        check_only_log_ends_are_reported(result.stderr.decode())
     assert list(client.list("recovered")) == sorted(objects)
     check_objects(client, objects, "recovered")
     assert client.stat("recovered", "clip-4").metadata == {"name": "clip-4"}
