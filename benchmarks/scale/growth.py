@@ -130,7 +130,7 @@ def measure_doubling(options: Options) -> Report:
 
 
 def measure_bulk_load(options: Options, size: str) -> Report:
-    """How soon puts into a new pool reach every node,."""
+    """How soon puts into a new pool reach every node."""
     with start_cluster(options) as cluster:
         cluster.run_cli("pool", "create", "bulk")
         load = CheckedLoad(cluster, replace(options, object_count=1), "--pool=bulk",
