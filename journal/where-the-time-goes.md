@@ -266,3 +266,10 @@ show whether those were its causes.
 - **The killed zone was down after 0.85 s, and no node logged a slow peering.** Read p99 still stayed above 1.5 s for 5 s. The remaining storage machines had half an idle core, opened 3,000 connections
   each in the first second, and dropped 21,000 datagrams in the fifth. Forty nodes were marked slow meanwhile.
 - A profile of one `reckon bench` process at the rate of F is flat: 57% is the kernel, mostly wake-ups, and placement takes 4%.
+
+## Release 0.5
+
+### What does the release do at full size?
+
+Four results depend on separate machines, and have no run on the final data path: `video-real`, replicated and coded; the repair of a rack
+under that load; the zone kill after the change for hot keys; and 1,000 nodes with 50,000 clients.

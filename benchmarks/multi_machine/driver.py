@@ -70,6 +70,8 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     add("--zone-fault-at", type=int, default=10, metavar="SECOND")
     add("--node-kill-at", type=int, metavar="SECOND",
         help="with --zone-fault, kills one node of another zone until the run ends")
+    add("--rack-loss-at", type=int, metavar="SECOND",
+        help="kills rack 1 and declares its nodes lost; no further run can use the cluster")
     add("--cut-off-at", type=int, metavar="SECOND", help="cuts off all clients; needs nft and root")
     add("--cut-off-duration", type=int, default=5, help="in seconds")
     add("--window-start", type=int, default=15, help="the first second that the SLO covers")
@@ -91,6 +93,9 @@ def validate_run_options(parser: argparse.ArgumentParser, options: argparse.Name
     if options.zone_fault and (options.flap or options.cut_off_at is not None
                                or not 0 <= options.zone_fault_at < options.duration):
         parser.error("--zone-fault must start within the run, without --flap and --cut-off-at")
+    if options.rack_loss_at is not None and (options.flap or options.zone_fault
+                                             or not 0 <= options.rack_loss_at < options.duration):
+        parser.error("--rack-loss-at must be within the run, without --flap and --zone-fault")
     if options.node_kill_at is not None and not options.zone_fault:
         parser.error("--node-kill-at needs --zone-fault")
     if options.cut_off_at is not None and not (

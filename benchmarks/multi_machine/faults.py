@@ -5,6 +5,7 @@ import random
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
@@ -14,6 +15,8 @@ from benchmarks.multi_machine.machine import Machine
 from benchmarks.multi_machine.machine_sampler import sleep_until
 
 FLAPPING_RACK_INDEX = 0
+LOST_RACK_INDEX = 1
+NODE_LOST_RETRY_INTERVAL_S = 0.2
 TABLE = "ip reckon_cut_off"
 
 
@@ -26,6 +29,15 @@ def flap_node(machine: Machine, name: str, options: argparse.Namespace, start_ti
         sleep_until(min(fault_time + period / 2, end_time))
         machine.start_daemon(name)
         fault_time += period
+
+
+def declare_rack_lost(machine: Machine, options: argparse.Namespace, start_time: float) -> None:
+    """The command fails, and prints no result, until every node of the rack is down."""
+    sleep_until(start_time + options.rack_loss_at)
+    while not machine.run_cli("node", "lost", f"--rack=rack{LOST_RACK_INDEX}", check=False):
+        if time.time() > start_time + options.duration:
+            raise SystemExit(f"reckon node lost refused rack{LOST_RACK_INDEX} for the whole run")
+        time.sleep(NODE_LOST_RETRY_INTERVAL_S)
 
 
 def run_nft(script: str) -> None:
@@ -79,13 +91,31 @@ class FaultPlan(ExitStack):
             self.add_cut_off(deployment.client_hosts, options.cut_off_at, options.cut_off_duration)
         if options.zone_fault:
             self.add_zone_fault(zone_index)
+        if options.rack_loss_at is not None:
+            self.add_rack_loss()
+
+    def select_rack(self, rack_index: int) -> list[str]:
+        """Makes the rack's nodes the faulty ones, and returns the names of the local ones."""
+        self.node_ids = {node_id for node_id in range(self.deployment.node_count)
+                         if self.deployment.get_rack_index(node_id) == rack_index}
+        return [f"node-{node_id}" for node_id in self.deployment.list_local_node_ids()
+                if node_id in self.node_ids]
 
     def add_flap(self) -> None:
-        self.node_ids = {node_id for node_id in range(self.deployment.node_count)
-                         if self.deployment.get_rack_index(node_id) == FLAPPING_RACK_INDEX}
-        self.actions += [partial(flap_node, self.machine, f"node-{node_id}", self.options)
-                         for node_id in self.deployment.list_local_node_ids()
-                         if node_id in self.node_ids]
+        self.actions += [partial(flap_node, self.machine, name, self.options)
+                         for name in self.select_rack(FLAPPING_RACK_INDEX)]
+
+    def add_rack_loss(self) -> None:
+        def destroy_node(name: str, start_time: float) -> None:
+            sleep_until(start_time + self.options.rack_loss_at)
+            self.machine.signal_daemon(name, signal.SIGKILL)
+
+        for name in self.select_rack(LOST_RACK_INDEX):
+            self.actions.append(partial(destroy_node, name))
+            # The end of the run does not expect it to be running.
+            self.callback(self.machine.daemon_arguments.pop, name)
+        if self.deployment.host == self.deployment.client_hosts[0]:
+            self.actions.append(partial(declare_rack_lost, self.machine, self.options))
 
     def add_cut_off(self, hosts: list[str], start_s: int, duration_s: int) -> None:
         peers = [host for host in self.deployment.hosts

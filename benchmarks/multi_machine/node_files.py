@@ -16,6 +16,7 @@ METRICS_TIMEOUT_S = 0.2
 SAMPLE_NAMES = {
     "reckon_store_log_bytes_total": "log_bytes",
     "reckon_store_copied_bytes_total": "copied_bytes",
+    'reckon_node_shard_bytes_total{operation="write"}': "shard_bytes",
     "reckon_store_object_cache_hits_total": "cache_hits",
 } | {f'reckon_node_request_duration_seconds_{suffix}{{operation="{operation}"}}':
      f"{operation}_{name}" for operation in ("read", "mutate")

@@ -140,6 +140,9 @@ class Run:
             report["client_machines"] = {
                 path.stem: merge_results(program, [path], *window)["window"]
                 for path in sum(paths.values(), [])}
+        if self.options.rack_loss_at is not None:
+            report["final_status"] = json.loads(self.machine.run_cli("status", "--json",
+                                                                     check=False) or "{}")
         return report | {
             "problems": problems,
             "machines": {host: value["samples"] for host, value in measurements.items()},

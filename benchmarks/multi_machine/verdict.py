@@ -11,7 +11,7 @@ from typing import Any
 
 from benchmarks.multi_machine.deployment import Deployment
 from benchmarks.multi_machine.machine_sampler import Sample
-from benchmarks.multi_machine.time_shares import format_time_shares
+from benchmarks.multi_machine.time_shares import format_quantiles, format_time_shares
 
 INTERVAL_S = 5
 MAX_LISTED_COUNT = 5
@@ -51,6 +51,19 @@ def format_machines(role: str, machines: list[list[Sample]]) -> str:
             f"{format_field(100, 'process_cpu_s'):>9}{format_field(100, 'steal_s'):>9}"
             f"{format_field(1, 'sent_packets', 'received_packets'):>15}"
             f"{format_field(1, 'retransmitted_packets'):>13}{format_field(1, 'sync_ms'):>9}")
+
+
+def format_repair(machines: list[list[Sample]], health: str) -> str:
+    """`machines` has each storage machine's samples from the second of the loss."""
+    received = [[sample.get("copied_bytes", 0) + sample.get("shard_bytes", 0)
+                 for sample in samples] for samples in machines]
+    durations_s = [max(second + 1 for second, size in enumerate(sizes) if size)
+                   for sizes in received if any(sizes)]
+    if not durations_s:
+        return f"repair: nothing was copied; health {health}"
+    rates_mb = [sum(sizes) / 1e6 for sizes in zip(*received)]
+    return (f"repair: {sum(rates_mb):.0f} MB, at most {max(rates_mb):.0f} MB/s; half/90%/all "
+            f"machines done after {format_quantiles(durations_s)} s; health {health}")
 
 
 class Verdict:
@@ -124,6 +137,10 @@ class Verdict:
             lines.append(self.format_recovery(report["series"], f"zone {options.zone_fault}",
                                               options.zone_fault_at)
                          + f"; longest stall {stall_ms:.0f} ms")
+        if options.rack_loss_at is not None:
+            lines.append(format_repair([report["machines"][host][options.rack_loss_at:]
+                                        for host in deployment.storage_hosts],
+                                       report["final_status"].get("health", "unknown")))
         lines += [format_costs(label, part) for label, part in report["programs"].items()]
         lines.append(self.format_down_events(report["down_events"], report["faulty_node_ids"]))
         lines.append(f"marked slow: {report['slow_event_count']}")

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.multi_machine.verdict import format_repair
 from harness.network import Network, can_create_namespaces
 from harness.processes import RECKON, TIMEOUT_S, run_command, start_process
 
@@ -118,3 +119,13 @@ def test_zone_faults_include_the_leader_and_one_more_node(machines):
         assert len(report["faulty_node_ids"]) == 3
         assert set(report["faulty_node_ids"]) <= {node_id for node_id, _ in report["down_events"]}
         assert f"after the zone {fault} at second 1" in verdict
+
+
+def test_repair_of_a_machine_ends_with_the_last_second_in_which_it_received_data():
+    machines = [[{"copied_bytes": 2e6}, {}, {}],
+                [{"copied_bytes": 1e6}, {}, {"shard_bytes": 1e6}],
+                [{"shard_bytes": 1e6}, {}, {}],
+                [{}, {}, {}]]
+    assert format_repair(machines, "ok") == (
+        "repair: 5 MB, at most 4 MB/s; half/90%/all machines done after 1/3/3 s; health ok")
+    assert format_repair(machines[3:], "degraded") == "repair: nothing was copied; health degraded"
