@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 import pytest
 
@@ -37,12 +38,14 @@ def test_capacity_does_not_grow_with_the_written_data(cluster, python_client):
     def read_capacity_bytes():
         return cluster.read_metric(cluster.nodes[0], "store_capacity_bytes")
 
-    initial_bytes = max_bytes = read_capacity_bytes()
+    initial_bytes = read_capacity_bytes()
     assert initial_bytes <= DISK_BYTES
     for index in range(1024):
         python_client.put("default", f"key-{index}", os.urandom(1 << 18), timeout=60)
-        if index % 16 == 15:
-            max_bytes = max(max_bytes, read_capacity_bytes())
-    with check_promise():
-        # A sixth of the reserve for deletes and compaction.
-        assert max_bytes - initial_bytes <= initial_bytes / 64
+        if index % 64 == 63:
+            # The node measures its space once a second, and a commit hides the error for a while.
+            time.sleep(1.5)
+            capacity_bytes = read_capacity_bytes()
+            with check_promise():
+                # A sixth of the reserve for deletes and compaction.
+                assert capacity_bytes - initial_bytes <= initial_bytes / 64

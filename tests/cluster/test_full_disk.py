@@ -45,6 +45,7 @@ def test_node_rebuilds_its_index_and_saves_it_once_there_is_room(start_cluster, 
         client.put("default", key, data)
     [node] = cluster.nodes
     directory, log_path = cluster.get_data_directory(node), cluster.get_log_path(node)
+    wait_until(lambda: cluster.read_metric(node, "store_checkpoints"), "a checkpoint")
     command = stop_daemon(cluster, node)
     os.remove(directory / "reserve")
     (directory / "index-damaged").touch()
@@ -120,18 +121,30 @@ def test_monitor_starts_and_commits(start_cluster):
     cluster.run_cli("put", "later/key", "-", "--timeout=60s", stdin=b"data")
 
 
+def put_until_segment_starts(client, directory):
+    """Returns at least 30 MB of objects, of which the last segment has only the last one.
+
+    Its preallocated blocks then suffice for a peering and for the deletion of every object.
+    """
+    objects = {}
+    for index in range(200):
+        objects[f"key-{index}"] = data = os.urandom(200_000)
+        client.put("default", f"key-{index}", data)
+        if index >= 150 and data in max(directory.glob("segment-0*")).read_bytes()[:2 * len(data)]:
+            return objects
+    pytest.fail("no object starts a segment")
+
+
 @pytest.mark.parametrize("has_checkpoint, has_reserve", [(1, 1), (0, 1), (0, 0)])
 def test_node_serves_reads_and_deletes(start_cluster, reckon, has_checkpoint, has_reserve):
     interval = "--set=store.checkpoint_interval=" + ("8MiB" if has_checkpoint else "1GiB")
     cluster = start_cluster(interval, monitor_count=1, node_count=1)
     client = reckon.Client(cluster.config_path)
-    objects = {f"key-{index}": os.urandom(100_000) for index in range(300)}
-    for key, data in objects.items():
-        client.put("default", key, data)
-
     [node] = cluster.nodes
     directory, log_path = cluster.get_data_directory(node), cluster.get_log_path(node)
-    wait_until(lambda: (directory / "index").exists() == has_checkpoint, "a checkpoint")
+    objects = put_until_segment_starts(client, directory)
+    wait_until(lambda: bool(cluster.read_metric(node, "store_checkpoints")) == has_checkpoint,
+               "a checkpoint")
     command = stop_daemon(cluster, node)
     if not has_reserve:
         os.remove(directory / "reserve")
@@ -142,7 +155,7 @@ def test_node_serves_reads_and_deletes(start_cluster, reckon, has_checkpoint, ha
     with pytest.raises(reckon.NoSpaceError):
         client.put("default", "new", b"data")
     for key in objects:
-        client.delete("default", key)
+        client.delete("default", key, timeout=60)
     assert list(client.list("default")) == []
 
     # Reclaiming space takes a checkpoint, which needs space itself.

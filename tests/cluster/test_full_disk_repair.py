@@ -75,6 +75,19 @@ def fill_disk(directory, free_bytes=0):
             file.truncate(size - free_bytes)
 
 
+def link_store_files(directory):
+    """Returns a second link to each file of the log and the index, so that removals free nothing.
+
+    The starting node would otherwise gain the space of an interrupted merge of its index, of a
+    preallocated segment, and of the segments that it compacts.
+    """
+    link_directory = directory.resolve().with_name("links")
+    link_directory.mkdir()
+    for path in [*directory.glob("segment-*"), *directory.glob("index/*")]:
+        (link_directory / path.name).hardlink_to(path)
+    return list(link_directory.iterdir())
+
+
 def overwrite_bytes(path, offset, data):
     with path.open("r+b") as file:
         os.pwrite(file.fileno(), data, offset)
@@ -123,6 +136,7 @@ def test_index_is_rebuilt_without_room_for_the_damage_marker(start_on_small_disk
         corrupt_index(directory)
         # Whether a full XFS has a free inode varies, so this makes the creation fail in every run.
         (directory / "index-damaged").symlink_to("absent/marker")
+        link_store_files(directory)
         fill_disk(directory)
     wait_for_index_rebuild(cluster)
 
@@ -151,8 +165,12 @@ def test_deletes_free_space_while_the_rebuilt_index_is_unsaved(start_on_small_di
         client.put("default", f"large/{index}", os.urandom(MIB))
     with stop_node(cluster):
         corrupt_index(directory)
+        links = link_store_files(directory)
         fill_disk(directory, free_bytes=2 * MIB)
     wait_for_index_rebuild(cluster)
+    for link in links:
+        if link.stat().st_nlink > 1:
+            link.unlink()
     for index in range(80):
         client.delete("default", f"large/{index}", timeout=60)
     wait_for_puts(cluster)

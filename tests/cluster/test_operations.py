@@ -204,8 +204,14 @@ def test_full_cluster_is_reported_and_accepts_puts_after_deletions(start_cluster
         arguments = ["put", f"default/{key}", "-"]
         return cluster.run_cli(*arguments, stdin=content, expected_exit_code=None).returncode == 0
 
-    object_count = next(index for index in range(200) if not try_put(index))
-    status = cluster.wait_for_status(lambda status: status["usage"]["full"], "a full node")
+    def put_until_refused(status):
+        """Returns whether `status` is full. Compaction may end the first refusals unreported."""
+        nonlocal object_count
+        object_count = next(index for index in range(object_count, 200) if not try_put(index))
+        return status["usage"]["full"]
+
+    object_count = 0
+    status = cluster.wait_for_status(put_until_refused, "a full node")
     assert any("full and refusing puts" in warning for warning in status["warnings"])
     assert "90% full" in get_error(cluster, "node", "drain", 0)
 

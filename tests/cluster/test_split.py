@@ -162,8 +162,9 @@ def test_quota_and_deletion_cover_a_pool_that_is_splitting(cluster, python_clien
         assert refusal.returncode != 0
     wait_for_pg_count(cluster, 256, "small")
     wait_until(lambda: get_pool(cluster, "small")["state"] == "full", "the quota")
+    # The usage is an estimate until each child has reported, and nodes learn the state later.
     with pytest.raises(reckon.NoSpaceError):
-        python_client.put("small", "other", b"")
+        wait_until(lambda: not python_client.put("small", "key", bytes(200_000)), "a refusal")
 
     python_client.delete("small", "key")
     cluster.run_cli("pool", "set", "small", "--pgs=2048")
