@@ -2,13 +2,12 @@
 
 #include "common/event_counter.h"
 #include "protocol/reader_lease.h"
+#include "store/space_policy.h"
 
 namespace reckon {
 namespace {
 
 constexpr size_t kMaxReaderLeaseCount = 100'000;
-// Of the store's capacity, for the pgs whose primary this node is.
-constexpr uint64_t kMaxRetainedPercent = 2;
 
 }  // namespace
 
@@ -31,8 +30,8 @@ bool ReaderLeases::has_lease(PgId pg, UploadId upload_id) const {
 }
 
 bool ReaderLeases::try_retain_bytes(PgId pg, UploadId upload_id, uint64_t size_bytes) {
-  const StoreUsage usage = store_.get_usage();
-  if (total_retained_bytes_ + size_bytes > usage.capacity_bytes / 100 * kMaxRetainedPercent) {
+  if (!is_write_admitted(store_.get_usage(), WriteClass::RetainedChunks,
+                         total_retained_bytes_ + size_bytes)) {
     RECKON_COUNT_EVENT("pg_reader_lease_exceeded_limit");
     leases_[{pg.pool, upload_id}].is_revoked = true;
     return false;

@@ -7,8 +7,8 @@
 #include "pg/holders/holder_client.h"
 #include "pg/holders/replica_size.h"
 #include "pg/recovery/one_sided_versions.h"
-#include "protocol/holder_release.h"
 #include "runtime/backoff.h"
+#include "store/space_policy.h"
 
 namespace reckon {
 namespace {
@@ -61,8 +61,7 @@ std::optional<Recovery::CopyPlan> Recovery::plan_claim() const {
     return CopyPlan{missing.ranges.back(), /*copy_count=*/0};
   }
   const size_t copy_count = count_fewest_copies(missing);
-  const StoreUsage usage = node_.store.get_usage();
-  const bool has_space = has_spare_space(usage.used_bytes, usage.capacity_bytes);
+  const bool has_space = is_write_admitted(node_.store.get_usage(), WriteClass::OptionalCopy);
   if (!(replaces_slow_holder_ && has_space) &&
       !should_copy_history(*node_.map, context_.get_pg(), context_.replica.get_record(), node_.self,
                            missing, has_space)) {
@@ -174,9 +173,7 @@ Task<Result<void>> Recovery::copy_fallback_page(CopyPlan plan) {
 
 Task<Result<void>> Recovery::copy_page(CopyPlan plan, uint32_t max_bytes) {
   if (plan.mode == CopyMode::ClaimRange) {
-    // A page is stored whole, and its index rows can take several times its size.
-    const StoreUsage usage = node_.store.get_usage();
-    max_bytes = std::min<uint64_t>(max_bytes, (usage.capacity_bytes - usage.used_bytes) / 32);
+    max_bytes = std::min<uint64_t>(max_bytes, compute_max_page_bytes(node_.store.get_usage()));
   }
   const MonotonicTime start_time = node_.scheduler.get_time();
   const size_t page_count = node_.recovery_throttle.get_granted_count();

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "pg/holders/holder_client.h"
+#include "store/space_policy.h"
 
 namespace reckon {
 namespace {
@@ -11,12 +12,9 @@ namespace {
 constexpr size_t kRepairBatchSize = 1024;
 // The number of an object's chunks whose headers are tried for its name.
 constexpr size_t kMaxNameSourceCount = 8;
-// Without the room that compaction needs, repairs may still take this fraction of the free space.
-constexpr uint64_t kRepairReserveDivisor = 8;
 
-// Includes the padding of a batch.
-uint64_t estimate_repair_bytes(const ObjectInfo& info) {
-  return 4 * kKiB + get_max_data_size(info);
+bool has_room_for_replacement(const Store& store, const ObjectInfo& info) {
+  return is_write_admitted(store.get_usage(), WriteClass::Replacement, get_max_data_size(info));
 }
 
 }  // namespace
@@ -87,11 +85,10 @@ Task<bool> ObjectRepairer::examine_disputed_object(PgId pg, std::string key) {
 }
 
 bool ObjectRepairer::has_room_for_repair(const IndexedObject& corrupt) const {
-  const StoreUsage usage = context_.store.get_usage();
   return has_room_for_replacement(context_.store, corrupt.info) ||
          context_.store.does_repair_free_space(corrupt.pg, corrupt.key) ||
-         reserve_bytes_ + estimate_repair_bytes(corrupt.info) <=
-             (usage.capacity_bytes - usage.used_bytes) / kRepairReserveDivisor;
+         is_write_admitted(context_.store.get_usage(), WriteClass::Repairs,
+                           reserve_bytes_ + estimate_repair_bytes(corrupt.info));
 }
 
 Task<void> ObjectRepairer::repair_object(IndexedObject corrupt) {

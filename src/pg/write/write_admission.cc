@@ -2,12 +2,10 @@
 
 #include "common/event_counter.h"
 #include "pg/write/write_times.h"
+#include "store/space_policy.h"
 
 namespace reckon {
 namespace {
-
-// For each pg. Bounds the part of a full store's reserve that deletes of absent keys take.
-constexpr size_t kMaxReserveTombstoneCount = 64;
 
 // Returns whether `mutation` turns an open upload, whose chunks already count toward the quota,
 // into an object.

@@ -17,10 +17,6 @@ constexpr uint64_t kSmallSegmentGarbageDivisor = 8;
 constexpr uint64_t kMinEfficientSize = 24 * File::kSectorSize;
 constexpr uint64_t kMinSegmentCount = 16;
 constexpr uint64_t kOversizeFactor = 3;
-// Large segments: one for the output of compaction, and one that is preallocated.
-constexpr uint64_t kReclamationSegmentCount = 2;
-// Deletes and accepted puts have a further large segment, and this fraction of the index's size.
-constexpr uint64_t kDeletionReserveDivisor = 4;
 
 // If the disk has no room for `size` bytes, writes extend the file instead.
 Result<void> preallocate_file(File& file, uint64_t size) {
@@ -97,7 +93,7 @@ Result<void> SegmentTable::open_files() {
   RECKON_RETURN_IF_ERROR(evict_last_files());
   const auto space = file_system_.get_space();
   RECKON_RETURN_IF_ERROR(space);
-  set_disk_space(*space, count_allocated_bytes());
+  disk_capacity_bytes_ = count_allocated_bytes() + space->available_bytes;
   if (get_usage().is_full) request_space_measurement();
   return {};
 }
@@ -223,7 +219,7 @@ Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers, boo
         std::max(segment.live_bytes, is_relocation_segment(number) ? segment.size_bytes : 0);
   }
   // Until the next measurement, writers would otherwise count on space that stays in use.
-  set_disk_space({}, disk_capacity_bytes_ - std::min(disk_capacity_bytes_, retained_bytes));
+  disk_capacity_bytes_ -= std::min(disk_capacity_bytes_, retained_bytes);
   // Closing a removed file frees its blocks, so that happens in the background too.
   const Result<void> removed = co_await compute_in_background(
       scheduler_, [&file_system = file_system_, files = std::move(files),
@@ -242,8 +238,9 @@ Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers, boo
 void SegmentTable::set_spare_limits(SpareLimits limits) {
   spare_limits_ = limits;
   if (spares_.get_size_bytes() == 0) return;
-  const uint64_t max_total_bytes = std::min(limits.max_total_bytes, get_usable_bytes());
-  const uint64_t free_bytes = max_total_bytes - std::min(max_total_bytes, get_usage().used_bytes);
+  const SpaceLimits space = get_limits();
+  const uint64_t max_total_bytes = std::min(limits.max_total_bytes, space.usable_bytes);
+  const uint64_t free_bytes = max_total_bytes - std::min(max_total_bytes, space.used_bytes);
   spares_.remove_excess(std::min(limits.max_spare_bytes, free_bytes));
 }
 
@@ -304,38 +301,24 @@ uint64_t SegmentTable::get_live_bytes(SegmentNumber number) const {
   return position == segments_.end() ? 0 : position->second.live_bytes;
 }
 
-uint64_t SegmentTable::get_deletion_limit_bytes() const {
-  // A checkpoint writes the buffered changes, and a merge then needs a second copy of the index.
-  const IndexSize index = index_.get_size();
-  const uint64_t reserve_bytes =
-      kReclamationSegmentCount * compute_segment_size(kLargeSegmentDivisor) + index.disk_bytes +
-      2 * index.buffered_bytes;
-  return capacity_bytes_ - std::min(capacity_bytes_, reserve_bytes);
-}
-
-uint64_t SegmentTable::get_usable_bytes() const {
-  const IndexSize index = index_.get_size();
-  const uint64_t reserve_bytes =
-      compute_segment_size(kLargeSegmentDivisor) +
-      (index.disk_bytes + index.buffered_bytes) / kDeletionReserveDivisor;
-  const uint64_t limit_bytes = get_deletion_limit_bytes();
-  return limit_bytes - std::min(limit_bytes, reserve_bytes);
+SpaceLimits SegmentTable::get_limits() const {
+  return compute_space_limits({.disk_capacity_bytes = disk_capacity_bytes_,
+                               .configured_capacity_bytes = options_.capacity_bytes,
+                               .log_bytes = total_bytes_,
+                               .segment_bytes = compute_segment_size(kLargeSegmentDivisor),
+                               .index = index_.get_size()});
 }
 
 StoreUsage SegmentTable::get_usage() const {
-  const uint64_t used_bytes = total_bytes_ + index_.get_disk_bytes();
-  return {.capacity_bytes = std::max(capacity_bytes_, used_bytes),
-          .used_bytes = used_bytes,
+  const SpaceLimits limits = get_limits();
+  return {.capacity_bytes = limits.capacity_bytes,
+          .used_bytes = limits.used_bytes,
           .live_bytes = live_bytes_,
-          .is_full = used_bytes > get_usable_bytes()};
+          .is_full = limits.is_full()};
 }
 
 bool SegmentTable::is_oversized(SegmentNumber number) const {
   return get_size_bytes(number) > kOversizeFactor * compute_segment_size(kLargeSegmentDivisor);
-}
-
-uint64_t SegmentTable::get_available_disk_bytes() const {
-  return disk_capacity_bytes_ - std::min(disk_capacity_bytes_, get_usage().used_bytes);
 }
 
 uint64_t SegmentTable::choose_segment_size() const {
@@ -348,13 +331,6 @@ uint64_t SegmentTable::choose_segment_size() const {
 uint64_t SegmentTable::compute_segment_size(uint64_t divisor) const {
   return std::clamp(round_down_to_sector(total_bytes_ / divisor), options_.min_segment_bytes,
                     options_.max_segment_bytes);
-}
-
-void SegmentTable::set_disk_space(const DiskSpace& space, uint64_t used_bytes) {
-  capacity_bytes_ = disk_capacity_bytes_ = used_bytes + space.available_bytes;
-  if (options_.capacity_bytes > 0) {
-    capacity_bytes_ = std::min(capacity_bytes_, options_.capacity_bytes);
-  }
 }
 
 uint64_t SegmentTable::count_allocated_bytes() const {
@@ -370,7 +346,7 @@ Task<void> SegmentTable::measure_space() {
   const auto space = co_await compute_in_background(
       scheduler_, [&file_system = file_system_] { return file_system.get_space(); });
   if (!space) co_return scheduler_.stop_with_error(space.error());
-  set_disk_space(*space, std::min(initial_bytes, count_allocated_bytes()));
+  disk_capacity_bytes_ = std::min(initial_bytes, count_allocated_bytes()) + space->available_bytes;
   set_spare_limits(spare_limits_);
   // Another program may free space while this store is idle.
   if (get_usage().is_full) request_space_measurement();

@@ -12,6 +12,7 @@
 #include "store/log/index_space.h"
 #include "store/log/log_record.h"
 #include "store/log/spare_segments.h"
+#include "store/space_policy.h"
 #include "store/store.h"
 #include "store/store_options.h"
 
@@ -99,16 +100,11 @@ class SegmentTable {
   // These two return 0 for a segment that was removed.
   uint64_t get_size_bytes(SegmentNumber number) const;
   uint64_t get_live_bytes(SegmentNumber number) const;
-  // Returns the disk use above which the store is full.
-  uint64_t get_usable_bytes() const;
-  // Returns the disk use above which deletes take the room that reclaiming their space needs.
-  uint64_t get_deletion_limit_bytes() const;
+  SpaceLimits get_limits() const;
   // Leaves `object_count` at zero.
   StoreUsage get_usage() const;
   // Returns whether the segment got its size when the log was several times larger.
   bool is_oversized(SegmentNumber number) const;
-  // The free space of the file system, whatever `capacity_bytes` is.
-  uint64_t get_available_disk_bytes() const;
   // Starts a measurement of the free disk space, unless one is recent.
   void request_space_measurement() { space_monitor_.request_run(); }
 
@@ -116,7 +112,6 @@ class SegmentTable {
   Result<void> evict_last_files();
   Task<void> reuse_spare(SegmentNumber spare, SegmentNumber number, const RecordCodec& codec);
   uint64_t compute_segment_size(uint64_t divisor) const;
-  void set_disk_space(const DiskSpace& space, uint64_t used_bytes);
   uint64_t count_allocated_bytes() const;
   Task<void> measure_space();
 
@@ -130,7 +125,6 @@ class SegmentTable {
   uint64_t relocation_segment_count_ = 0;
   uint64_t total_bytes_ = 0;
   uint64_t live_bytes_ = 0;
-  uint64_t capacity_bytes_ = 0;
   uint64_t disk_capacity_bytes_ = 0;
   bool has_failed_creation_ = false;
   OnDemandTask space_monitor_;

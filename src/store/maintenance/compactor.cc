@@ -61,7 +61,7 @@ bool Compactor::can_repair_segment(SegmentNumber number) const {
       required_bytes += live_bytes - intact_bytes + File::kSectorSize;
     }
   }
-  return required_bytes <= state_.segments.get_available_disk_bytes();
+  return required_bytes <= state_.segments.get_limits().available_disk_bytes;
 }
 
 Task<void> Compactor::run_check() {
@@ -174,7 +174,7 @@ Compactor::SegmentSurvey Compactor::survey_segments() {
   SegmentSurvey survey;
   std::pair<bool, double> lowest_rank(true, 1);
   const bool has_room_for_second_log =
-      state_.segments.get_available_disk_bytes() > get_used_bytes();
+      state_.segments.get_limits().available_disk_bytes > get_used_bytes();
   for (const auto& [number, segment] : checkpointer_.list_reclaimable_segments()) {
     if (segment.live_bytes == 0) {
       survey.unused_bytes += segment.size_bytes;
@@ -207,7 +207,8 @@ bool Compactor::should_compact(const SegmentSurvey& survey, const SpaceBudget& b
 
 // Copies that do not fit would block the log, and with it the deletions that free space.
 bool Compactor::has_room_for_copies(SegmentNumber number) const {
-  return state_.segments.get_live_bytes(number) <= state_.segments.get_available_disk_bytes();
+  return state_.segments.get_live_bytes(number) <=
+         state_.segments.get_limits().available_disk_bytes;
 }
 
 bool Compactor::is_awaiting_repair(SegmentNumber number) const {
@@ -247,7 +248,7 @@ Task<void> Compactor::compact_segment(SegmentNumber number) {
   // never come. So they must not fill the store, and must not accumulate.
   const bool needs_verification =
       !damaged_segments_.empty() || get_used_bytes() + state_.segments.get_live_bytes(number) >
-                                        state_.segments.get_usable_bytes();
+                                        state_.segments.get_limits().usable_bytes;
   if (needs_verification) {
     const bool is_intact = co_await verify_segment(number);
     if (!is_intact || !has_room_for_copies(number)) co_return;
@@ -295,7 +296,7 @@ void Compactor::update_throttle(uint64_t freed_bytes) {
   const SpaceBudget budget = compute_space_budget(state_);
   const uint64_t used_bytes = get_used_bytes();
   state_.segments.set_spare_limits(budget.spare_limits);
-  is_reserve_exhausted_ = used_bytes > state_.segments.get_deletion_limit_bytes();
+  is_reserve_exhausted_ = state_.segments.get_limits().is_deletion_reserve_exhausted();
   if (used_bytes <= budget.throttle_bytes) return throttle_.stop_throttling();
   // After many deletions the use is far above the budget, and writers must still proceed.
   const uint64_t min_burst_bytes = state_.segments.choose_segment_size() / 2;

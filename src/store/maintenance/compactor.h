@@ -76,7 +76,7 @@ class Compactor {
   std::optional<SegmentNumber> source_segment_;
   // From the last budget. Unset if there is too little garbage to reclaim.
   std::optional<uint64_t> admission_bytes_;
-  // Whether the use was above SegmentTable::get_deletion_limit_bytes() at the last update.
+  // SpaceLimits::is_deletion_reserve_exhausted() at the last update.
   bool is_reserve_exhausted_ = false;
   // Whether a segment was compacted since the last wait_for_removal().
   bool has_compacted_ = false;

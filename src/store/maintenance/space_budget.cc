@@ -24,6 +24,7 @@ constexpr uint64_t kUnmergedDivisor = 16;
 
 SpaceBudget compute_space_budget(const StoreState& state) {
   const StoreUsage usage = state.segments.get_usage();
+  const SpaceLimits limits = state.segments.get_limits();
   const ObjectIndex::State& objects = state.objects.get_state();
   const ShardIndex::State& shards = state.shards.get_state();
   const uint64_t min_margin = kMinMarginSegmentCount * state.options.min_segment_bytes;
@@ -36,8 +37,8 @@ SpaceBudget compute_space_budget(const StoreState& state) {
   const uint64_t lowest_limit = usage.live_bytes + state.index->get_disk_bytes() +
                                 tolerated_garbage + kCompactionMarginCount * margin;
   const uint64_t data_limit = (objects.data_bytes + shards.data_bytes) * kLimitPercent / 100;
-  const uint64_t preferred_limit = std::min(data_limit - std::min(data_limit, kPaddingSlackBytes),
-                                            state.segments.get_usable_bytes());
+  const uint64_t preferred_limit =
+      std::min(data_limit - std::min(data_limit, kPaddingSlackBytes), limits.usable_bytes);
   const uint64_t limit = std::max(preferred_limit, lowest_limit);
   // Pending entries are not garbage, and a throttle that they triggered would keep them pending.
   const uint64_t pending_bytes = state.replicas.count_pending_bytes();
@@ -48,10 +49,9 @@ SpaceBudget compute_space_budget(const StoreState& state) {
   budget.throttle_bytes = budget.admission_bytes + pending_bytes;
   // The reserve of a full store has room for the copies of one segment.
   if (usage.is_full) {
-    const uint64_t deletion_limit = state.segments.get_deletion_limit_bytes();
     const IndexSize index = state.index->get_size();
-    budget.admission_bytes = std::min(budget.admission_bytes, deletion_limit);
-    budget.throttle_bytes = std::min(budget.throttle_bytes, deletion_limit);
+    budget.admission_bytes = std::min(budget.admission_bytes, limits.deletion_limit_bytes);
+    budget.throttle_bytes = std::min(budget.throttle_bytes, limits.deletion_limit_bytes);
     budget.is_index_merge_due = index.unmerged_bytes > index.disk_bytes / kUnmergedDivisor;
     return budget;
   }
