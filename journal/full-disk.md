@@ -72,3 +72,27 @@ the pg without reads too.
 
 A member refuses the stage with `NoSpace`, and the primary repeats the attempt with `lacks_space`. That member
 seals the activation once its log has written again, so no attempt is repeated while the disk stays full.
+
+## One space policy
+
+The limits of a store were in `SegmentTable`, and five other files each had a share of the reserve as a constant and an expression.
+`store/space_policy.h` now has all of them as pure functions. 300 simulator seeds have the same fingerprint before and after.
+
+The shares were kept, not merged into one rule. That would have changed which write gets the last
+blocks. The remaining uses of `is_full` read or forward the policy's decision. The reserve file and the monitors' 8 MiB apply to daemons
+without a store, and stay with them.
+
+## Races in the tests
+
+Two tests on real file systems each failed once in many runs. The node was right in both. Reading the others for the same causes found more.
+
+| Test | Race | Evidence | Now |
+|---|---|---|---|
+| Deletes at a btrfs quota | The test raised the quota from 40 to 400 MiB. The node measures once a second, so a fast client filled the old limit. | Reproduced in 1 of 3 runs with puts of 1 MiB: refused at 30.3 MiB after 0.55 s, and not full 0.3 s later. If the metric was read in time, the test passed on 30 MiB. | It fills three quarters with retries, and waits for the capacity. |
+| Rebuild of an index in memory, two tests | The restarted node removes the output of an interrupted merge and a preallocated segment, and then has room. | Reproduced with an unlisted table file of 14 MiB. One of 9 MiB did not suffice. | A second link keeps the blocks of each file. |
+| Deletes without a free block | They had to fit in the rest of a segment, with a varying number of peering batches. | 120 KiB of 2 MiB remained. | The log ends at the start of a segment, and half as many objects have the same size in total. |
+| Filling a store or a splitting pool, three places | One refusal, or one status, was taken for a lasting state. | From the code | They put until the state and the refusal agree. |
+| STORE-41's expected failure | A fast run gets two samples, and a commit of btrfs hides the error. | 5 of 24 samples were within the test's limit. | It takes a sample after each 16 MiB. |
+
+The first guess was a transient refusal under load. But that race needs a fast machine, and CI runs the cluster tests on an idle one,
+so repeating a test under load does not show it.

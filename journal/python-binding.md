@@ -35,3 +35,15 @@ The two worst gaps were in `get`. The extra copy was the expected cause, but bot
 
 The 394 ms run was not investigated; synchronous memory compaction is a possible cause. Unpinned, the
 4 KiB difference ranged from -17 to +66 us between runs. On one core it is 2.9 to 3.5 us.
+
+## On one core, at commit 350095b
+
+That commit predates the object cache and the faster large transfers.
+With the client and three nodes on one core of a 32-core virtual machine, which removes wake-up
+noise, cached and verified gets take (median and range of five alternating runs):
+
+| Size | C++ | Python |
+|---|---|---|
+| 4 KiB | 32.2 us (31.9 to 32.4) | 35.1 us (34.6 to 35.4) |
+| 1 MiB | 1.48 ms (1.20 to 1.94) | 1.88 ms (1.76 to 2.49) |
+| 64 MiB | 159 ms (153 to 234) | 175 ms (145 to 189) |

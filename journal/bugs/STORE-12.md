@@ -25,6 +25,8 @@ That script then passed at 84%, 90% and 93%, and in 2 of 3 runs at 96%. In the t
 Three nodes in one group of 1,200 MiB each counted on the same remainder, and used 1,182 MiB before a put failed (1,192 without the fix).
 `quotactl` would show the user and group quotas, but the test kernel has no quota format. `store.capacity` below the quota keeps the whole reserve.
 
+A writer that adds more than the trial's size between two measurements, which are a second apart, should also reach an indirect limit first. That was not measured.
+
 **Rejected.** Trial allocations on every file system would briefly exceed the bound on disk use (D11) for all users, and take memory on tmpfs.
 A reserve file of 1/32 of the log would exceed it permanently, and still lack room for a merge of the index. Truncating a segment as
 compaction proceeds looks like damage to an index rebuild and to `node extract`.
