@@ -97,3 +97,5 @@ deleted object came back ([range-recovery.md](range-recovery.md)), and a monitor
 the second fix showed a twin that no seed had reached: a candidate did not check that the log it
 fetched was as recent as the one promised. With those fixed, seeds 1 to 100,200 pass. At that rate of
 discovery, a million seeds would probably find more.
+
+At commit 77e3505f, 4,000 new seeds with lasting faults had no miss of P9's 5 s.
