@@ -72,12 +72,13 @@ TEST_F(CodingLoad, ConversionLeavesTheLatencyOfWritesAndOutpacesThem) {
   load.run_at_rate(kOperationRate, 20s);
   enable_coding();
   Duration end_time = load.get_time();
-  while (get_coded_fraction() < 0.95 && end_time < 3min) {
+  // The writes that are still in flight afterwards replace a few locators.
+  while (get_coded_fraction() < 0.96 && end_time < 3min) {
     load.run_at_rate(kOperationRate, 1s);
     end_time = load.get_time();
   }
-  EXPECT_GE(get_coded_fraction(), 0.95);
   load.finish_operations();
+  EXPECT_GE(get_coded_fraction(), 0.95);
   const LoadSummary before = load.summarize_interval(0s, 20s);
   const LoadSummary during = load.summarize_interval(20s, end_time);
   std::cout << "before: " << before << "\nfor " << end_time / 1s - 20 << " s: " << during << "\n";
@@ -175,10 +176,15 @@ TEST_F(RackRepairLoad, RepairUnderLoadIsSpreadAndPaced) {
     });
   };
   const PoolInfo pool = cluster.get_latest_map()->get_pools().front();
-  while (!std::ranges::all_of(list_pg_ids(pool), is_verified) &&
-         load.get_time() < start_time + 2min) {
+  std::vector<PgId> pgs;
+  std::ranges::remove_copy_if(list_pg_ids(pool), std::back_inserter(pgs), is_verified);
+  std::vector<Duration> finish_times;
+  while (!pgs.empty() && load.get_time() < start_time + 2min) {
     load.run_at_rate(kOperationRate, 500ms);
+    finish_times.insert(finish_times.end(), std::erase_if(pgs, is_verified),
+                        load.get_time() - start_time);
   }
+  ASSERT_TRUE(pgs.empty());
   const Duration end_time = load.get_time();
   load.finish_operations();
 
@@ -187,8 +193,10 @@ TEST_F(RackRepairLoad, RepairUnderLoadIsSpreadAndPaced) {
   const LoadSummary before = load.summarize_interval(load_start_time + 10s, start_time - 4s);
   const LoadSummary during = load.summarize_interval(start_time, end_time);
   std::cout << "before: " << before << "\nduring: " << during
-            << "\nrepair: " << (end_time - start_time) / 1.0s << " s, at least "
-            << least_time / 1.0s << " s\n";
+            << "\nhalf of the pgs: " << finish_times[finish_times.size() / 2] / 1.0s
+            << " s, 90%: " << finish_times[finish_times.size() * 9 / 10] / 1.0s
+            << " s, last: " << finish_times.back() / 1.0s << " s, at least " << least_time / 1.0s
+            << " s\n";
   EXPECT_EQ(during.failure_count, 0);
   // About 400 reads decide each p99. These bounds detect the loss of the window of shard reads, or
   // of the other holders' help; journal/coded-repair.md has the figures.
