@@ -58,9 +58,12 @@ class LargeCluster(RoutedCluster):
         self.wait_until_joined(nodes)
         self.nodes += nodes
 
+    def list_separate_daemons(self) -> list[Daemon]:
+        return self.faulty_rack
+
     def add_hosts(self) -> None:
         self.network = self.enter_context(create_network())
-        for host in [SHARED_HOST, *self.faulty_rack]:
+        for host in [SHARED_HOST, *self.list_separate_daemons()]:
             self.network.add_host(host)
         self.network.ips[ANY_HOST] = "0.0.0.0/0"
         run_command(*self.get_command_prefix(SHARED_HOST), "tee",
@@ -114,13 +117,20 @@ class LargeCluster(RoutedCluster):
 
 
 @contextmanager
-def start_cluster(options: Options, zone_count: int = 0,
-                  started_node_count: int | None = None) -> Iterator[LargeCluster]:
-    """Yields a healthy cluster. Its directory remains only after an exception."""
-    with LargeCluster(options, zone_count) as cluster:
-        cluster.nodes = cluster.nodes[:started_node_count]
+def run_cluster(cluster: LargeCluster) -> Iterator[None]:
+    """Yields once `cluster` is healthy. Its directory remains only after an exception."""
+    with cluster:
         cluster.create()
-        yield cluster
+        yield
         cluster.kill_daemons(cluster.daemons)
         cluster.check_no_crash()
-    shutil.rmtree(options.directory)
+    shutil.rmtree(cluster.directory)
+
+
+@contextmanager
+def start_cluster(options: Options, zone_count: int = 0,
+                  started_node_count: int | None = None) -> Iterator[LargeCluster]:
+    cluster = LargeCluster(options, zone_count)
+    cluster.nodes = cluster.nodes[:started_node_count]
+    with run_cluster(cluster):
+        yield cluster
