@@ -2,6 +2,7 @@
 
 #include "pg/holders/version_confirmation.h"
 #include "simulation/scenarios/coding_scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -166,6 +167,21 @@ TEST_F(SlotRepair, HolderOnAnOldDiskIsIncompleteUntilItIsRepaired) {
   wait_for_shard_convergence();
   cluster.run_for(100ms);
   EXPECT_EQ(survey_intact_slots().size(), kSlotCount);
+}
+
+TEST_F(SlotRepair, RestartedHolderCountsOnlyOnceItIsCompared) {
+  DiskSnapshot old_disk = outer_holder.get_disk().take_snapshot();
+  put_coded_value("key");
+  wait_for_shard_convergence();
+  FrameHold& digests = holds.hold_messages<DigestShardsRequest>();
+  outer_holder.restore_disk(std::move(old_disk));
+  start_nodes({outer_holder});
+  wait_for_frame(digests);
+  cluster.run_for(2s);
+  EXPECT_FALSE(survey_intact_slots().contains(outer_slot));
+  const ClusterStatus status = cluster.wait_for(cluster.call_admin(GetStatusRequest{})).value();
+  expect_known_bug("OPS-81", [&] { EXPECT_EQ(status.pgs.min_spare_slot_count, 2); });
+  holds.release_frames(digests);
 }
 
 TEST_F(SlotRepair, ShardThatAScrubFindsCorruptIsWrittenAgain) {
