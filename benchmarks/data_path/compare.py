@@ -3,7 +3,8 @@
 A virtual disk's speed changes with time and with its history, so fio measures it directly after
 each load that it bounds and for as long, and `disk_fraction` is the load's share of that rate. A
 host's write cache absorbs the first seconds of a load, so `final_written_mib_per_s` is the disk's
-rate in the last quarter. The last table has the medians over the runs.
+rate in the last quarter. With TMPDIR on tmpfs, the disk's columns are absent. The last table
+has the medians over the runs.
 """
 
 import argparse
@@ -69,6 +70,9 @@ RECKON_LOADS = {
     "get-page-cached": Load("get", object_count=600_000, warm_up_s=14),
     # Twice the caches of six nodes for large objects.
     "get-1m-page-cached": Load("get", 96, MIB, 3000, warm_up_s=8),
+    # For `--nodes 12`: twice the requests and generator threads.
+    "get-cached-doubled": Load("get", 1536, object_count=6000, thread_count=12),
+    "put-doubled": Load("put", 1536, warm_up_s=3, duration_s=4, thread_count=12),
     "put-1m-depth-1": Load("put", 1, MIB, duration_s=2),
     **{f"unbatched-{count}": make_unbatched_load(count) for count in (500, 2000)},
     **{f"video-{rate}k": make_video_load(1000 * rate) for rate in range(200, 1201, 100)},
@@ -111,9 +115,11 @@ def measure_with_final_write_rate(system: System, load: Load) -> Row:
 
 
 def measure_with_limit(system: System, load_name: str, duration_s: int, fio_directory: Path) -> Row:
-    load = LOADS[load_name]
-    duration_s = duration_s or load.duration_s
-    row = measure_with_final_write_rate(system, replace(load, duration_s=duration_s))
+    duration_s = duration_s or LOADS[load_name].duration_s
+    load = replace(LOADS[load_name], duration_s=duration_s)
+    if not read_disk_counters(system.directory):
+        return measure_load(system, load)
+    row = measure_with_final_write_rate(system, load)
     is_disk_bound = load_name in DISK_LIMITS
     limit = measure_disk_limit(load_name, duration_s, fio_directory) if is_disk_bound else 0
     fraction = row["ops_per_s"] / limit if limit else 0
