@@ -224,6 +224,10 @@ class LocalStore final : public Store {
     }
   }
 
+  void prefetch_object_memory(PgId pg, std::string_view key) const override {
+    state_->object_cache.prefetch_object(pg, key);
+  }
+
   bool is_lookup_cached(PgId pg, std::string_view key) override {
     return located_reader_.is_lookup_cached(pg, key);
   }

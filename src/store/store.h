@@ -279,6 +279,8 @@ class Store {
 
   // Committed objects.
 
+  // A hint: starts moving a cached object into the CPU's cache, so that other work overlaps that.
+  virtual void prefetch_object_memory(PgId /*pg*/, std::string_view /*key*/) const {}
   // Returns whether try_read_object() will not block the loop to read the index. For a corrupt key,
   // the same then holds for find_object().
   virtual bool is_lookup_cached(PgId pg, std::string_view key) = 0;

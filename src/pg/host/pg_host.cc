@@ -136,6 +136,7 @@ tl::unexpected<Error> PgHost::make_ownership_error(PgId id, std::string_view rol
 
 void PgHost::read_record(PgId id, std::string key, ByteRange range, RecordForm form,
                          Callback<Result<StoredObject>> on_done) {
+  context_.store.prefetch_object_memory(id, key);
   Pg* const pg = pgs_.find_pg(id);
   if (pg != nullptr && pg->is_active() &&
       pg->get_membership().get_active_member()->can_read_locally(key)) {

@@ -15,6 +15,9 @@ namespace {
 // the duration of a rehash and of erase_pg().
 constexpr size_t kEntryOverhead = kKiB;
 constexpr size_t kRecentMissCount = 16384;
+// More would stall on the CPU's limit of outstanding misses. See journal/object-cache.md.
+constexpr size_t kMaxPrefetchedBytes = 1536;
+constexpr size_t kCacheLineSize = 64;
 
 uint64_t hash_key(PgId pg, std::string_view key) {
   return XXH3_64bits_withSeed(key.data(), key.size(), uint64_t{pg.pool.value} << 32 | pg.index);
@@ -25,6 +28,15 @@ uint64_t compute_checksum(const Bytes& encoding) {
 }
 
 }  // namespace
+
+void ObjectCache::prefetch_object(PgId pg, std::string_view key) const {
+  const auto position = entries_.find(hash_key(pg, key));
+  if (position == entries_.end()) return;
+  const std::string_view start = position->second.encoding.view().substr(0, kMaxPrefetchedBytes);
+  for (size_t offset = 0; offset < start.size(); offset += kCacheLineSize) {
+    __builtin_prefetch(start.data() + offset, /*rw=*/0, /*locality=*/2);
+  }
+}
 
 bool ObjectCache::has_object(PgId pg, std::string_view key) const {
   const auto position = entries_.find(hash_key(pg, key));

@@ -24,6 +24,8 @@ class ObjectCache {
            object.data.size() == object.info.size_bytes && object.data.size() <= kMaxDataSize;
   }
 
+  // Starts loading the memory that find_object() reads first.
+  void prefetch_object(PgId pg, std::string_view key) const;
   // May return true for an object that find_object() then rejects.
   bool has_object(PgId pg, std::string_view key) const;
   // Verifies the checksum of the cached copy, and returns nothing if it is absent or damaged.
