@@ -9,5 +9,10 @@ for patch_file in tests/mutations/patches/*.patch; do
         echo "$patch_file no longer applies"
         status=1
     fi
+    # Such a hunk applies at its line number, whatever code has moved there.
+    if grep --quiet -E '^@@ -[0-9]+,0 ' "$patch_file"; then
+        echo "$patch_file has a hunk that only adds lines; let it replace the preceding line"
+        status=1
+    fi
 done
 exit $status

@@ -93,17 +93,6 @@ class ColdStart : public Scenario {
     ASSERT_EQ(get_record().purge_floor, 0);
   }
 
-  void check_stage_with_lost_purge_floor() {
-    put_value(a, "key", "deleted");
-    lose_purge_floor();
-    put_value(b, "other", "missed by a");
-
-    a.start();
-    ASSERT_EQ(get_replica(a).purge_floor, 2);
-    wait_for_activation({a, b, c});
-    EXPECT_EQ(read_value(a, "other"), "missed by a");
-  }
-
   SimulatedMonitor& leader = *cluster.find_leader();
   SimulatedMonitor& stopped_follower = get_follower(1);
   SimulatedMonitor& restored_follower = get_follower(2);
@@ -270,7 +259,32 @@ TEST_F(ColdStart, LastHolderReplicatesAfterALostPurgeFloorIsRestored) {
   EXPECT_EQ(read_value(c, "other"), "kept");
 }
 
-TEST_F(ColdStart, StoreWithALostPurgeFloorCanStage) { check_stage_with_lost_purge_floor(); }
+TEST_F(ColdStart, StoreWithALostPurgeFloorCanStage) {
+  put_value(a, "key", "deleted");
+  lose_purge_floor();
+  put_value(b, "other", "missed by a");
+
+  a.start();
+  ASSERT_EQ(get_replica(a).purge_floor, 2);
+  wait_for_activation({a, b, c});
+  EXPECT_EQ(read_value(a, "other"), "missed by a");
+}
+
+// Unlike the primary, another member gets its request rows with the stage.
+TEST_F(ColdStart, StoreWithALostPurgeFloorCanStageWithRequestRows) {
+  put_value(a, "key", "value");
+  put_value(a, "other", "replaced");
+  c.get_store()->raise_purge_floor(pg, 1);
+  cluster.run_for(1s);
+  c.crash();
+  wait_for_activation({a, b, d});
+  put_value(a, "other", "missed by c");
+
+  c.start();
+  ASSERT_GT(get_replica(c).purge_floor, get_record().purge_floor);
+  wait_for_activation({a, b, c});
+  EXPECT_EQ(read_value(c, "other"), "missed by c");
+}
 
 TEST_F(ColdStart, RangeIsNotCopiedFromAStoreWithALostPurgeFloor) {
   put_value(a, "key", "deleted");

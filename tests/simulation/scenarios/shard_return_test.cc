@@ -56,6 +56,8 @@ TEST_F(ShardReturn, DirectoriesThatWereNotMountedRestoreTheRecord) {
 TEST_F(ShardReturn, OneNodeThatWasWronglyDeclaredLostRestoresTheRecord) {
   give_up_holders(NodeAction::DeclareLost);
   wait_for_placeholders();
+  // A verified slot would release its lost holder.
+  EXPECT_EQ(std::ranges::count_if(get_table().slots, &Slot::is_verified), 1);
   start_nodes({holders.front()});
   wait_until([&] { return count_events("pg_shard_repaired") >= holders.size(); });
   EXPECT_EQ(read_value(a, "key"), kValue);

@@ -118,6 +118,21 @@ TEST_F(MapTrackerTest, MonitorsThatWereEmptyAtDifferentTimesDoNotDenyTheKey) {
   EXPECT_EQ(get_outcome(simulation.wait_for(refresh)), "ok");
 }
 
+TEST_F(MapTrackerTest, MonitorWithoutALeaderIsNoRelay) {
+  for (const bool has_leader : {true, false}) {
+    monitor_has_leader = has_leader;
+    client.emplace(context);
+    ASSERT_TRUE(get_key());
+    const ClusterMap& map = *history.get_map();
+    const MonotonicTime time = process.get_time();
+    for (const NodeInfo& node : map.get_nodes()) {
+      context.node_health.mark_silent(node.id, /*is_unreachable=*/false, time);
+    }
+    const RelayTable::Query query{time - durations::kOutage, 100ms, get_members().front()};
+    EXPECT_EQ(context.relays.select_server(map, query, time).address == "monitor:7000", has_leader);
+  }
+}
+
 TEST_F(MapTrackerTest, DoesNotAskAMonitorWhileOneNodeAnswers) {
   ASSERT_TRUE(put_key());
   const uint64_t request_count = context.counters.monitor_request_count;

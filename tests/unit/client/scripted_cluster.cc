@@ -27,7 +27,7 @@ void ScriptedClusterTest::start_monitor() {
       [this](ConnectionId) { ++closed_monitor_connection_count; });
   monitor.get_messenger().register_handler<BootstrapRequest>(
       {Role::Client}, [this](BootstrapRequest, const auto& responder) {
-        BootstrapRequest::Reply reply;
+        BootstrapRequest::Reply reply{.has_no_leader = !monitor_has_leader};
         for (const NodeInfo& node : history.get_map()->get_nodes()) {
           reply.seeds.push_back({node.id, node.address});
         }

@@ -53,6 +53,7 @@ class ScriptedClusterTest : public testing::Test {
   MapHistory history;
   ClusterTime cluster_time{1000s};
   size_t closed_monitor_connection_count = 0;
+  bool monitor_has_leader = true;
   std::vector<ScriptedNode> nodes{6};
   SimulatedProcess& process =
       simulation.add_machine("client").start_process(make_test_key(Role::Client));
