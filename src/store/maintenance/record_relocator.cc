@@ -81,6 +81,7 @@ uint64_t RecordRelocator::relocate_if_live(LocatedRecord& record, const Bytes& c
   }
   intact_bytes_ += record.location.get_size();
   if (mode_ == Mode::VerifyOnly) return record.location.get_size();
+  const PgId original_pg = *find_record_pg(record.record);
   // The replay of a copy with the id of a split pg would create that pg again.
   const PgId pg = state_.rows.resolve_pg(record.record);
   if (auto* const shard = std::get_if<log_record::InsertShard>(&record.record)) {
@@ -97,6 +98,10 @@ uint64_t RecordRelocator::relocate_if_live(LocatedRecord& record, const Bytes& c
   } else {
     location = relocation_log_->append_record(record.record, data->view());
     object.metadata = {};
+    // If the child is dropped meanwhile, only the original id leads to a row that has not migrated.
+    if (auto* const shard = std::get_if<log_record::InsertShard>(&record.record)) {
+      shard->pg = original_pg;
+    }
     pending_copies_.push_back({std::move(record), location});
   }
   state_.statistics.relocated_bytes += location.get_size();

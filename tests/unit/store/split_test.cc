@@ -266,9 +266,9 @@ class ShardSplitTest : public StoreSplitTest {
     return select_child(shard.header.key).get_shard_set(kTestSet.get_shard_slot());
   }
 
-  void write_shards(Sequence count) {
+  void write_shards(Sequence count, size_t size = 100) {
     for (Sequence version = 1; version <= count; ++version) {
-      shards_.push_back(make_test_shard(kTestSet, {version, 7}, 100));
+      shards_.push_back(make_test_shard(kTestSet, {version, 7}, size));
       ASSERT_TRUE(run_task(get_shards().write_shard(kTestSet, shards_.back())));
     }
   }
@@ -290,6 +290,30 @@ TEST_F(ShardSplitTest, EachChildReadsOnlyItsShardsAtOnce) {
   EXPECT_EQ(list_shards(*this, kTestSet.get_lower_child()).size() +
                 list_shards(*this, kTestSet.get_upper_child()).size(),
             shards_.size());
+}
+
+TEST_F(ShardSplitTest, DropOfAChildDuringCompactionIsNotTakenForDamage) {
+  options.min_migration_pause = 1h;
+  options.min_segment_bytes = options.max_segment_bytes;
+  ASSERT_TRUE(restart_store());
+  write_shards(400, 8 * kKiB);
+  run_for(1min);
+  get_shards().split_set(kTestSet, 1);
+  const uint64_t damage_count = get_event_counter("store_damaged_segment_kept");
+  const uint64_t relocated_bytes = get_store().get_statistics().relocated_bytes;
+  TaskScope tasks;
+  // The first step of the migration moves the rows of the lowest versions.
+  for (size_t index = 150; index < shards_.size(); ++index) {
+    const Shard& shard = shards_[index];
+    if (index % 4 == 0) continue;
+    tasks.spawn(get_shards().erase_shard(select_set(shard), shard.header.get_id()));
+  }
+  ASSERT_TRUE(run_until(
+      [&] { return get_store().get_statistics().relocated_bytes > relocated_bytes; }, 1min));
+  tasks.spawn(get_shards().drop_set(kTestSet.get_lower_child()));
+  tasks.spawn(get_shards().drop_set(kTestSet.get_upper_child()));
+  run_for(1min);
+  EXPECT_EQ(get_event_counter("store_damaged_segment_kept"), damage_count);
 }
 
 TEST_F(ShardSplitTest, ASetWithARelativeIsUnavailable) {
