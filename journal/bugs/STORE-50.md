@@ -16,7 +16,13 @@ idle log writes an end marker between them.
 | A hash of the old contents of the next sector in each `EndBatch` | The log must read every reused file ahead of its writes. |
 | Accept valid old records after the end | The rest of the old record that the end falls into has lost its header, so up to 1 MiB of destroyed batches would pass. |
 
-**An idle log can lack the marker too.** In 3 of 6 runs of `test_objects_are_extracted_from_shards`, a log that had been idle for 2 s ended in a reused file without one. The
-cause is unknown. That test now accepts this one report for the last segments of a log, and still checks every object; restore its exit code 0 with the fix.
+**Fixed: an idle log lacked the marker too.** In 2 of 6 runs of `test_objects_are_extracted_from_shards`, a log had been idle for 2 s without one.
+The marker followed only a batch without changes, on the assumption that a summary follows every other. But only a sync causes a summary. The commit record of the last put is
+buffered without a sync, and so went into the batch of that put's summary, which then had a change and no successor. The unit test had committed before its sync. Now the batch that the summary timer
+writes always has a marker, and every other batch in a reused file starts that timer. Such a batch also creates the next file if it ends its segment, since a missing successor was a third false report.
 
-**Test.** `RelocationTest.ExtractionReportsNoGapAfterTheCrashOfABusyStore`, an expected failure.
+A marker after each batch without a waiter was simpler, but a primary starts its write before it asks for the sync. A lone put then wrote 9,480 bytes in a batch instead of 8,350.
+
+The cluster test expects exit code 0 again. It copies the logs only if none was written in the 2 s before the kill. The other tests that run the command remove no segment, so they reuse none.
+
+**Tests.** `RelocationTest.ExtractionReportsNoGapAfterTheCrashOfABusyStore`, an expected failure, and `SegmentReuseTest.ExtractorFindsTheEndAfter*`.

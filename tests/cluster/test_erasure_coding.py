@@ -7,7 +7,6 @@ import re
 import shutil
 import time
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 
@@ -303,41 +302,43 @@ def test_deleted_pool_leaves_no_shard(cluster, client):
     wait_for_shard_count(cluster, [])
 
 
-def check_only_log_ends_are_reported(stderr):
-    """Known bug STORE-50: old records after the end of a log in a reused file look like a loss."""
-    *gap_lines, error_line = stderr.splitlines()
-    assert f"the logs have {len(gap_lines)} parts that are unreadable" in error_line, stderr
-    for line in gap_lines:
-        directory, number = re.fullmatch(r"(.*): records are .* of segment (\d+)", line).groups()
-        # Relocation segments have numbers that start with 5, and the successor may be empty.
-        last_names = sorted(path.name for path in Path(directory).glob("segment-0*"))[-2:]
-        assert f"segment-{int(number):012}" in last_names, stderr
+def get_segment_write_times(cluster):
+    """Returns None if a segment was removed meanwhile."""
+    with suppress(FileNotFoundError):
+        return {path: path.stat().st_mtime_ns for node in cluster.nodes
+                for path in cluster.get_data_directory(node).glob("segment-*")}
+
+
+def try_copy_idle_directories(cluster, output_directory):
+    """Returns None unless each log was idle when its node was killed, because of STORE-50."""
+    write_times = get_segment_write_times(cluster)
+    if not write_times or sum_metric(cluster, "reckon_store_write_delay_seconds") > 0:
+        return None
+    # A summary is due 1 s after a write. A node starts it before it answers a second scrape.
+    time.sleep(2)
+    if (any(sum_metric(cluster, "reckon_store_write_delay_seconds") > 0 for _ in range(2)) or
+            get_segment_write_times(cluster) != write_times):
+        return None
+    cluster.kill_daemons(cluster.nodes)
+    copies = None
+    if get_segment_write_times(cluster) == write_times:
+        copies = [shutil.copytree(cluster.get_data_directory(node), output_directory / str(node))
+                  for node in cluster.nodes]
+    cluster.start_daemons(cluster.nodes)
+    cluster.wait_until_healthy()
+    return copies
 
 
 def test_objects_are_extracted_from_shards(cluster, client, tmp_path):
     objects = put_coded_objects(cluster, client)
-
-    def are_logs_idle():
-        """Only an idle log marks its end in a reused file."""
-        write_count = sum_metric(cluster, "reckon_store_log_writes_total")
-        time.sleep(2)
-        return sum_metric(cluster, "reckon_store_log_writes_total") == write_count
-
-    wait_until(are_logs_idle, "idle logs")
-    cluster.kill_daemons(cluster.nodes)
-    copies = [shutil.copytree(cluster.get_data_directory(node), tmp_path / str(node))
-              for node in cluster.nodes]
-    cluster.start_daemons(cluster.nodes)
-    cluster.wait_until_healthy()
+    copies = wait_until(lambda: try_copy_idle_directories(cluster, tmp_path), "idle logs")
     # This spans two shards, so only a replica that awaits compaction has it.
     overwrite_in_logs((path for copy in copies for path in copy.glob("segment-*")),
                       objects["clip-4"][MIB // DATA_COUNT - 8:][:16])
 
     cluster.run_cli("pool", "create", "recovered")
-    result = cluster.run_cli("node", "extract", "--pool=default", "--into=recovered",
-                             "--timeout=60s", *copies[2:], expected_exit_code=None)
-    if result.returncode != 0:
-        check_only_log_ends_are_reported(result.stderr.decode())
+    cluster.run_cli("node", "extract", "--pool=default", "--into=recovered", "--timeout=60s",
+                    *copies[2:])
     assert list(client.list("recovered")) == sorted(objects)
     check_objects(client, objects, "recovered")
     assert client.stat("recovered", "clip-4").metadata == {"name": "clip-4"}

@@ -131,6 +131,7 @@ void SegmentLog::schedule_summary_write() {
   summary_timer_.start(std::max<Duration>(delay, 0s), [this, write_time = last_write_time_] {
     if (summaries_.empty() || write_time != last_write_time_) return schedule_summary_write();
     encode_summaries();
+    is_idle_batch_ = true;
     // A batch is written only if it counts a record.
     ++length_.record_count;
     request_write();
@@ -208,6 +209,8 @@ void SegmentLog::enqueue_batch(bool must_end_segment) {
       {buffer_position_, std::make_shared<BatchBuffer>(std::exchange(buffer_, {})),
        length_.record_count, std::exchange(bypasses_cache_, false),
        summarize_batch(buffer_position_, end.get_next_position(), std::exchange(changes_, {}))});
+  batches_.back().proves_end =
+      std::exchange(is_idle_batch_, false) || !batches_.back().summary.has_changes();
   buffer_position_ = end.get_next_position();
   recovery_data_bytes_ = 0;
 }
@@ -255,7 +258,12 @@ Task<void> SegmentLog::write_next_batch() {
   last_write_time_ = scheduler_.get_time();
   recycle_buffer(std::move(*batches_.front().buffer));
   const SegmentNumber segment = batches_.front().position.segment;
+  const bool proves_end = batches_.front().proves_end;
   batches_.pop_front();
+  // Without a waiter, no summary would follow. Only the zeros of a new file need none.
+  if (!proves_end && (segments_.is_reused(segment) || get_active_segment() != segment)) {
+    schedule_summary_write();
+  }
   if (get_active_segment() != segment) segments_.trim_file(segment);
   if (durable_record_count_ < requested_length_.record_count) writer_.request_run();
   segments_.request_space_measurement();
@@ -267,7 +275,9 @@ Task<void> SegmentLog::write_batch(const Batch& batch) {
   // Allocating a segment can take as long as filling one with large batches.
   const bool is_creation_late =
       segments_.find_file(segment) == nullptr && average_batch_size_ >= kStreamingBatchSize;
-  const bool needs_successor = is_creation_late || offset >= segments_.reserve_segment(segment) / 2;
+  const bool ends_segment = batch.summary.end.segment != segment;
+  const bool needs_successor = is_creation_late || (batch.proves_end && ends_segment) ||
+                               offset >= segments_.reserve_segment(segment) / 2;
   if (const SegmentNumber last = needs_successor ? segment + 1 : segment;
       last > last_requested_file_) {
     last_requested_file_ = last;
@@ -279,7 +289,10 @@ Task<void> SegmentLog::write_batch(const Batch& batch) {
     co_await created;
   }
 
-  const std::vector<Bytes> parts = add_end_marker(batch);
+  if (batch.proves_end && !ends_segment && segments_.is_reused(segment)) {
+    codec_.encode_end_marker(batch.summary.end, batch.buffer->append_zeros(File::kSectorSize));
+  }
+  const std::vector<Bytes> parts = BatchBuffer::get_parts(batch.buffer);
   ++statistics_.log_write_count;
   for (const Bytes& part : parts) statistics_.log_written_bytes += part.size();
   File& file = *segments_.find_file(segment);
@@ -308,18 +321,6 @@ Task<void> SegmentLog::create_files() {
     co_await segments_.create_file(number, codec_);
     if (on_file_created_) std::exchange(on_file_created_, nullptr)();
   }
-}
-
-// The last batch before an idle period has no changes, since it carries the summary of those.
-std::vector<Bytes> SegmentLog::add_end_marker(const Batch& batch) const {
-  const SegmentNumber segment = batch.position.segment;
-  if (batch.summary.has_changes() || batch.summary.end.segment != segment ||
-      !segments_.is_reused(segment)) {
-    return BatchBuffer::get_parts(batch.buffer);
-  }
-  const auto contents = std::make_shared<BatchBuffer>(*batch.buffer);
-  codec_.encode_end_marker(batch.summary.end, contents->append_zeros(File::kSectorSize));
-  return BatchBuffer::get_parts(contents);
 }
 
 void SegmentLog::recycle_buffer(BatchBuffer buffer) {

@@ -81,6 +81,9 @@ class SegmentLog {
     uint64_t record_count = 0;
     bool bypasses_cache = false;
     log_record::BatchSummary summary;
+    // The log may stay idle after this batch, so its write leaves what `node extract` needs to find
+    // the end: a marker in a reused file, or the file of the next segment.
+    bool proves_end = false;
   };
 
   struct SyncWaiter {
@@ -99,7 +102,6 @@ class SegmentLog {
   Task<void> write_next_batch();
   Task<void> write_batch(const Batch& batch);
   Task<void> create_files();
-  std::vector<Bytes> add_end_marker(const Batch& batch) const;
   void recycle_buffer(BatchBuffer buffer);
   void notify_waiters();
 
@@ -118,6 +120,8 @@ class SegmentLog {
   std::vector<LocatedRecord> changes_;
   uint64_t recovery_data_bytes_ = 0;
   bool bypasses_cache_ = false;
+  // Whether the summary timer has requested its write.
+  bool is_idle_batch_ = false;
   uint64_t average_batch_size_ = 0;
   uint64_t average_copied_size_ = 0;
   // Ended and not yet durable, in log order.

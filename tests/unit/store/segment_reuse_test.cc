@@ -54,11 +54,14 @@ class SegmentReuseTest : public SimulatedStoreTest {
 
   FileSystem& get_file_system() { return machine.get_process().get_file_system(); }
 
+  size_t count_gaps() {
+    return LogExtractor(kTestPg.pool).add_log(get_file_system()).value().size();
+  }
+
   size_t stop_and_count_gaps() {
     machine.crash(CrashMode::Kill);
     machine.start_process();
-    LogExtractor extractor(kTestPg.pool);
-    return extractor.add_log(get_file_system()).value().size();
+    return count_gaps();
   }
 
   uint64_t count_segment_bytes() {
@@ -113,6 +116,36 @@ TEST_F(SegmentReuseTest, ExtractorFindsTheEndOfAnIdleLog) {
   ASSERT_TRUE(extractor.add_log(get_file_system()));
   EXPECT_EQ(extractor.list_keys().size(), kKeyCount);
   for (const auto& [name, object] : objects_) EXPECT_EQ(extractor.read_object(object.key), object);
+}
+
+// STORE-50. The commit record is in the batch that carries the put's summary.
+TEST_F(SegmentReuseTest, ExtractorFindsTheEndAfterAnUnsyncedCommit) {
+  ASSERT_NO_FATAL_FAILURE(write_into_reused_file());
+  // A checkpoint syncs the log in some of the rounds.
+  for (int round = 0; round < 10; ++round) {
+    const Sequence sequence = get_store().get_replica(kTestPg).get_end() + 1;
+    get_store().append_entry(kTestPg, make_test_entry(make_test_object("last", sequence, 100)));
+    sync_changes();
+    get_store().commit_entries(kTestPg, sequence);
+    run_for(2 * options.summary_delay);
+    EXPECT_EQ(count_gaps(), 0) << "round=" << round;
+  }
+}
+
+TEST_F(SegmentReuseTest, ExtractorFindsTheEndAfterAnUnsyncedWrite) {
+  ASSERT_NO_FATAL_FAILURE(write_into_reused_file());
+  run_for(2 * options.summary_delay);
+  get_store().insert_copy({PoolId{9}, 0}, make_test_object("copy", 1, 100));
+  run_for(2 * options.summary_delay);
+  EXPECT_EQ(stop_and_count_gaps(), 0);
+}
+
+TEST_F(SegmentReuseTest, ExtractorFindsTheEndAfterAnUnsyncedWriteThatFillsItsSegment) {
+  options.checkpoint_interval_bytes = kMiB;
+  ASSERT_TRUE(restart_store());
+  get_store().insert_copy(kTestPg, make_test_object("copy", 1, options.max_segment_bytes));
+  run_for(2 * options.summary_delay);
+  EXPECT_EQ(stop_and_count_gaps(), 0);
 }
 
 TEST_F(SegmentReuseTest, ExtractorAcceptsAReusedFileWithoutRecords) {
