@@ -28,7 +28,7 @@ follow the two monitors, and that process can tell. Every node that is not lost 
 the fault model no cold start of three members loses a commit of five. Each lineage now records its member counts, each node keeps
 the last one in its witness file, and such a cold start accounts for no loss. Nodes and monitors then exit or wait with their data unchanged,
 as for [MON-1](MON-1.md), and `monitor recover` refuses stores from both sides. An election now makes the same check before it adopts a log.
-[The manual](../../docs/operations.md#monitors-ran-on-outdated-directories) has the remedy.
+[The manual](../../docs/monitors.md#monitors-ran-on-outdated-directories) has the remedy.
 
 **The stale reads cannot be fixed.** Take three monitors and three nodes, and a time t.
 

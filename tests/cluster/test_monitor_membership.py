@@ -1,4 +1,4 @@
-"""`reckon monitor add` and `monitor remove`, following docs/operations.md."""
+"""`reckon monitor add` and `monitor remove`, following docs/monitors.md."""
 
 from harness.cluster import Daemon
 from harness.load import Load

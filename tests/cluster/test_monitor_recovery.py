@@ -1,4 +1,4 @@
-"""`reckon monitor recover`, following docs/operations.md."""
+"""`reckon monitor recover`, following docs/monitors.md."""
 
 import json
 

@@ -97,7 +97,7 @@ TEST_P(ColdStartOfTwoOldDisks, ReplacesNoAcknowledgedWrite) {
   for (const uint32_t id : GetParam().second) nodes[id].start();
   cluster.run_for(30s);
 
-  // The remedy in docs/operations.md.
+  // The remedy in docs/monitors.md.
   for (SimulatedServer* const server : cluster.get_servers()) server->crash();
   for (const uint32_t id : {0, 1}) monitors[id].wipe_disk();
   for (SimulatedMonitor& monitor : monitors) monitor.start();
