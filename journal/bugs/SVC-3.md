@@ -10,6 +10,9 @@ node reports its disk as stalled. While the typical latency of its peers explain
 peer as silent; that had made `NodeWhoseAppendsTimeOutStaysUpIfAllNodesAreSlow` depend on its random draws. All 2,000 puts
 then succeeded within 5 s. Stages are repeated with a timeout of 5 s, so they did not have this fault.
 
+That typical latency needs about 70 appends to adapt, and a later change of the client got a node marked slow meanwhile. The leader therefore
+ignores such reports about a node whose disk takes over 100 ms, but at most twice the median.
+
 **Cost.** In a cluster whose appends typically take over 62 ms, a silent peer is found only by heartbeats, pings and its own
 report of a stalled disk.
 

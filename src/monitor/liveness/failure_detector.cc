@@ -176,6 +176,12 @@ bool FailureDetector::has_slow_disk(const Observation& observation) const {
                                       get_latency_limit(median_write_latency_);
 }
 
+// If all disks are that slow, appends to any node time out, and which are reported is random.
+bool FailureDetector::has_common_disk_delay(const Observation& observation) const {
+  const Duration latency = observation.heartbeat->report.latencies.write_latency;
+  return latency > kMinSlowLatency && latency <= 2 * median_write_latency_;
+}
+
 // An exchange waits in the queue several times. A delay far above the other nodes' is a fault.
 bool FailureDetector::is_busy(const Observation& observation) const {
   if (now_ < observation.congested_until) return true;
@@ -422,7 +428,10 @@ std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const Cluster
       }
     };
     for (const NodeId peer : report.failing_peers) {
-      if (!map.get_liveness(id).is_slow && !map.get_liveness(peer).is_slow) add_report(peer);
+      if (!map.get_liveness(id).is_slow && !map.get_liveness(peer).is_slow && is_serving(peer) &&
+          !has_common_disk_delay(observations_.at(peer))) {
+        add_report(peer);
+      }
     }
     for (const auto& [peer, fault] : report.link_faults) {
       if (is_monitor_missing_ && fault == LinkFault::RelayedByMonitor) continue;

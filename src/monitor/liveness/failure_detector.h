@@ -109,6 +109,8 @@ class FailureDetector {
   bool is_busy(const Observation& observation) const;
   // Returns whether the node's own measurements show a disk that is far slower than the others.
   bool has_slow_disk(const Observation& observation) const;
+  // Returns whether its disk is slow, but not much slower than the others. Requires a heartbeat.
+  bool has_common_disk_delay(const Observation& observation) const;
   void evaluate_links(const ClusterMap& map);
   // Returns how long the node must be isolated before it is suspected.
   Duration compute_isolation_delay(const Observation& observation) const;

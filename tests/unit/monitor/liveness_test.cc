@@ -87,6 +87,14 @@ TEST_F(LivenessTest, ReportsFromTwoRacksMarkTheNodeSlowAfterItsLeaseEnds) {
   EXPECT_THAT(collect_slow_nodes(10s), ElementsAre(0));
 }
 
+TEST_F(LivenessTest, ReportsMarkNoNodeWhoseDiskIsAsSlowAsTheOthers) {
+  for (const auto& node : nodes_) node->report.latencies.write_latency = 670ms;
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  EXPECT_THAT(collect_slow_nodes(10s), IsEmpty());
+  get_node(kNode).report.latencies.write_latency = 1500ms;
+  EXPECT_THAT(collect_slow_nodes(2s), ElementsAre(0));
+}
+
 TEST_F(LivenessTest, SilentLinksFromTwoRacksMarkTheNodeDownAfterItsLeaseEnds) {
   report_silent_node();
   EXPECT_LT(wait_until([&] { return !is_up(kNode); }), 1s);
