@@ -66,5 +66,4 @@ Two of 10,000 seeds missed P9. In one, 18 nodes reported for 4 s that nothing re
 562 ms, after which the leader ignored such reports for 5 s. It now ignores them for three extensions, and at most 5 s. The wrong guesses were the client's choice of a relay and its
 estimate of packet loss.
 
-In the other seed, a client with many concurrent operations did not repeat a put for 2 s after its pg served again. That resembles [CLIENT-50](bugs/CLIENT-50.md). An unrelated change
-re-rolled the seed before it was diagnosed; it is seed 4416 at commit 6eb2db85.
+In the other seed, a client with many concurrent operations did not repeat a put for 2 s after its pg served again. That was [CLIENT-50](bugs/CLIENT-50.md).

@@ -25,7 +25,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-40](CLIENT-40.md) | Fixed | After `close()`, an asynchronous call of an open stream never completed |
 | [CLIENT-41](CLIENT-41.md) | Fixed | An I/O thread crashed the application after a failed allocation |
 | [CLIENT-42](CLIENT-42.md) | Fixed in 0.5 | A reported queue hid the power loss of a primary |
-| [CLIENT-50](CLIENT-50.md) | Open | A client's window serializes operations that are slow without a queue |
+| [CLIENT-50](CLIENT-50.md) | Fixed | A client with many operations takes faults and long paths for overload |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |

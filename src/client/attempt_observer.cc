@@ -10,6 +10,7 @@ Observations AttemptObserver::observe(const ReplicaSet& nodes, PgId pg) const {
       .reply_timeout = window_.get_timeout(history_.kind, /*opens_connection=*/false),
       .connect_timeout = window_.get_connect_timeout(),
       .send_timeout = context_.options.send_timeout,
+      .max_silence = window_.get_max_silence(history_.kind),
       .is_congested = !context_.has_spare_capacity(time_),
       .is_cut_off = context_.relays.is_cut_off(time_),
       .has_broken_link = context_.has_broken_link(time_),
@@ -20,6 +21,11 @@ Observations AttemptObserver::observe(const ReplicaSet& nodes, PgId pg) const {
       .last_send_time = health_.get_last_send_time(),
       .outage_end_time = health_.get_outage_end_time(),
       .poll_reply_time = context_.relays.get_last_poll_reply_time()};
+  // In congestion no poll is refunded, and one for each waiter would take all their turns.
+  if (observations.is_congested && context_.budget.has_waiters() &&
+      session_.map_tracker.get_confirmation_time() > time_ - durations::kMaxTimeout) {
+    observations.is_poll_due = false;
+  }
   observations.is_monitor_due =
       observations.is_cut_off && context_.relays.find_due_monitor(map, time_).has_value();
   for (const NodeId node : nodes) {
@@ -102,7 +108,9 @@ bool AttemptObserver::record_fault(const Observations& observations, const Attem
   const bool was_silent = health_.is_silent(node);
   record_latency(attempt, time_ - attempt.send_time, /*is_answered=*/false);
   health_.mark_silent(node, fault == AttemptFault::Unreachable, time_);
-  if (fault >= AttemptFault::PacketLost) health_.mark_packet_lost(node);
+  if (fault >= AttemptFault::PacketLost) {
+    health_.mark_packet_lost(node, history_.kind == RequestKind::Mutation && attempt.is_datagram());
+  }
   return !was_silent || health_.is_unreachable(node) != target.is_unreachable;
 }
 
@@ -121,9 +129,11 @@ void AttemptObserver::record_reply(const Attempt& attempt, const ReplyHeader& he
   if (attempt.is_relayed()) {
     context_.record_relayed_answer(attempt.send_time, time_);
   } else {
+    health_.refute_loss(node, attempt.send_time);
     // A node that refuses a mutation may have held the earlier attempts during a failover.
     if (history_.kind == RequestKind::Read || !header.error || is_overloaded) {
-      health_.record_delivery(node, attempt.send_time, time_);
+      health_.record_delivery(node, attempt.send_time, time_,
+                              history_.kind == RequestKind::Mutation && attempt.number > 1);
     }
     health_.record_reply(node, time_);
     if (!attempt.is_datagram() && history_.channel == Channel::Data) {

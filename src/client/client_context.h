@@ -6,6 +6,7 @@
 #include "client/attempts/relay_table.h"
 #include "client/client_options.h"
 #include "client/routing_map.h"
+#include "common/event_counter.h"
 #include "common/hot_key_detector.h"
 #include "rpc/messenger.h"
 
@@ -64,6 +65,19 @@ struct ClientContext {
     node_health.record_timely_answer(send_time);
     return true;
   }
+  // Closes `connection`, whose packets are lost although another path works. A firewall that has
+  // dropped its state has probably dropped that of the idle bulk connection to `node` too. `node`
+  // is null if it has left the map.
+  void close_dead_connection(ConnectionId connection, const NodeInfo* node) {
+    RECKON_COUNT_EVENT("client_dead_connection_closed");
+    Transport& transport = messenger.get_transport();
+    transport.close(connection);
+    if (node == nullptr) return;
+    const Destination server{node->id, node->address};
+    if (!transport.is_connected(server, Channel::Bulk)) return;
+    const ConnectionId bulk_connection = transport.connect(server, Channel::Bulk);
+    if (messenger.count_pending_calls(bulk_connection) == 0) transport.close(bulk_connection);
+  }
   // Returns the time that an operation needs to be worth sending after a wait in the window. A
   // client that is cut off would otherwise send every operation just before its deadline.
   Duration get_expected_latency(RequestKind kind, Channel channel, MonotonicTime time) {
@@ -107,12 +121,14 @@ struct ClientContext {
                              .min_mutation_timeout = options.mutation_poll_delay,
                              .read_target_delay = options.read_target_delay,
                              .mutation_target_delay = options.mutation_target_delay}};
-  // Separate, because a large transfer takes much longer than a small request.
+  // Separate, because a large transfer takes much longer than a small request. Its minimum is the
+  // size of one chunk, which a limit of one attempt would allow too.
   AttemptWindow bulk_window{scheduler,
                             {.min_read_timeout = options.bulk_hedge_delay,
                              .min_mutation_timeout = options.bulk_hedge_delay,
                              .read_target_delay = options.bulk_target_delay,
-                             .mutation_target_delay = options.bulk_target_delay}};
+                             .mutation_target_delay = options.bulk_target_delay,
+                             .min_size_bytes = kMaxInlineSize}};
   AttemptBudget budget{scheduler};
   // A moving mean of the time between two reads.
   Duration read_interval{};

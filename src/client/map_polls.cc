@@ -68,15 +68,28 @@ void MapTracker::poll_node(Poll poll) {
     context_.datagrams.replace_ticket_request(poll.server, time);
   }
   const ClusterMap* const map = routing_map_ ? routing_map_->get_map().get() : nullptr;
+  // Only a datagram can show that a stalled connection is dead, rather than its link.
+  Transport& transport = context_.messenger.get_transport();
+  const bool is_connected = transport.is_connected(poll.server, Channel::Data);
+  const ConnectionId connection =
+      is_connected ? transport.connect(poll.server, Channel::Data) : ConnectionId();
+  const auto is_dead = [&transport, connection] {
+    return transport.get_stall_duration(connection) > durations::kFaultTimeout;
+  };
   if (map == nullptr || map->find_node(node) == nullptr ||
-      !context_.datagrams.is_usable_for_poll(node, time) ||
-      context_.messenger.get_transport().is_connected(poll.server, Channel::Data)) {
+      !context_.datagrams.is_usable_for_poll(node, time) || (is_connected && !is_dead())) {
     return poll_on_connection(std::move(poll));
   }
   context_.datagrams.call(
       *map, node, get_cluster_time(time), GetMapRequest{stamp_}, kPollCallTimeout,
-      guard_.bind([this, poll = std::move(poll)](const Result<ReplyHeader>& reply) mutable {
-        if (reply) return handle_node_reply(poll, reply);
+      guard_.bind([this, poll = std::move(poll), node, connection,
+                   is_dead](const Result<ReplyHeader>& reply) mutable {
+        if (reply) {
+          if (is_dead() && context_.record_answer(poll.send_time, context_.scheduler.get_time())) {
+            context_.close_dead_connection(connection, routing_map_->get_map()->find_node(node));
+          }
+          return handle_node_reply(poll, reply);
+        }
         // The map update may be too large. After a timeout, other polls have long followed.
         if (reply.error().code != ErrorCode::Timeout) poll_on_connection(std::move(poll));
       }));

@@ -25,6 +25,8 @@ class MapTracker {
   // Null, and epoch 0, before the first map.
   const RoutingMapPointer& get_routing_map() const { return routing_map_; }
   MapStamp get_stamp() const { return stamp_; }
+  // The map includes every change that was committed before this time.
+  MonotonicTime get_confirmation_time() const { return confirmation_time_; }
   // Valid until the map changes. Null if there is no map, or no such pool that can serve.
   const PoolInfo* find_pool(std::string_view name) const;
 
@@ -144,7 +146,6 @@ class MapTracker {
   MonotonicTime last_poll_time_ = MonotonicTime::min();
   // The send time of the last poll that was answered.
   MonotonicTime refresh_time_ = MonotonicTime::min();
-  // The map includes every change that was committed before this time.
   MonotonicTime confirmation_time_ = MonotonicTime::min();
   // The failure of the last poll, if no server has answered since.
   std::optional<Error> poll_error_;

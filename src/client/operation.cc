@@ -27,7 +27,8 @@ Operation::Operation(ClientSession& session, RequestKind kind, KeyLocation locat
                .allows_datagrams = options.channel == Channel::Data,
                .first_send_time = get_start_time()},
       timer_(session.context.scheduler),
-      permit_(get_window(), kind, get_start_time(), schedule_.get_deadline() - get_start_time()) {}
+      permit_(get_window(), kind, get_start_time(), schedule_.get_deadline() - get_start_time(),
+              size_bytes) {}
 
 void Operation::start() {
   self_ = this;
@@ -194,11 +195,12 @@ void Operation::send_query(const AttemptAction& action, MonotonicTime time) {
 }
 
 void Operation::close_stalled_connections(Duration duration) {
-  Transport& transport = session_->context.messenger.get_transport();
+  ClientContext& context = session_->context;
   for (const Attempt& attempt : history_.attempts) {
-    if (attempt.is_pending && transport.get_stall_duration(attempt.connection) > duration) {
-      RECKON_COUNT_EVENT("client_dead_connection_closed");
-      transport.close(attempt.connection);
+    if (attempt.is_pending &&
+        context.messenger.get_transport().get_stall_duration(attempt.connection) > duration) {
+      context.close_dead_connection(attempt.connection,
+                                    session_->get_map().find_node(attempt.path.node));
     }
   }
 }
@@ -297,9 +299,9 @@ bool Operation::handle_reply(uint32_t number, const ReplyHeader& header, size_t 
     return false;
   }
   // If a firewall has forgotten a bypassed connection, it would cost a path for another 30 s.
-  if (attempt.is_relayed() && history_.channel == Channel::Data &&
+  if (history_.attempt_count > 1 && history_.channel == Channel::Data &&
       context.has_spare_capacity(time)) {
-    close_stalled_connections(0s);
+    close_stalled_connections(attempt.is_relayed() ? 0s : durations::kStep);
   }
   observer.record_success(attempt, size_bytes);
   cancel_transfers();

@@ -45,6 +45,7 @@ class AttemptBudget {
   // Returns whether recent transmissions have cost much more than the credit, as when a large
   // object was transferred twice.
   bool is_overdrawn() const { return *credit_ < -kMaxCredit / 2; }
+  bool has_waiters() const { return !waiters_.empty(); }
   // Calls `on_available` of the waiters in order, never inside a call to the budget.
   void add_waiter(Waiter& waiter, Callback<> on_available);
 

@@ -361,7 +361,7 @@ PermitUse decide_permit_use(const AttemptHistory& history, const Observations& o
       (age >= observations.send_timeout && !policy.is_isolated())) {
     return PermitUse::Release;
   }
-  return age >= kStep ? PermitUse::KeepAndShrinkWindow : PermitUse::Keep;
+  return age >= observations.max_silence ? PermitUse::KeepAndShrinkWindow : PermitUse::Keep;
 }
 
 const Attempt* find_transfer(const AttemptHistory& history, const Observations& observations) {

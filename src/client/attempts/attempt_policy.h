@@ -41,6 +41,8 @@ struct Observations {
   Duration reply_timeout{};
   Duration connect_timeout{};
   Duration send_timeout = durations::kOutage;
+  // AttemptWindow::get_max_silence().
+  Duration max_silence = durations::kStep;
   // Replies show a queue or losses, so a late one is no sign of a fault.
   bool is_congested = false;
   // No node has answered for durations::kOutage.

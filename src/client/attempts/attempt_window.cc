@@ -33,13 +33,27 @@ constexpr Duration kUnboundedLatency = Duration::max() / 2;
 
 }  // namespace
 
+bool AttemptWindow::Permit::fits_window() const {
+  const Queue& queue = window_.get_queue(kind_);
+  return queue.limit.has_room(queue.in_flight_count) ||
+         (queue.in_flight_bytes + size_bytes_ < window_.options_.min_size_bytes &&
+          queue.in_flight_count < DelayLimit::kInitialLimit);
+}
+
+void AttemptWindow::Permit::mark_granted() {
+  Queue& queue = window_.get_queue(kind_);
+  ++queue.in_flight_count;
+  queue.in_flight_bytes += size_bytes_;
+  is_granted_ = true;
+}
+
 bool AttemptWindow::Permit::try_acquire() {
   Queue& queue = window_.get_queue(kind_);
   // After a fault, a limit of 1 would make an idle client find each broken link in turn (P9).
   if (queue.in_flight_count == 0 && queue.waiters.empty()) queue.limit.expire_limit(start_time_);
-  if (!queue.has_room() || !queue.waiters.empty() || !window_.reads_.waiters.empty()) return false;
-  ++queue.in_flight_count;
-  return is_granted_ = true;
+  if (!fits_window() || !queue.waiters.empty() || !window_.reads_.waiters.empty()) return false;
+  mark_granted();
+  return true;
 }
 
 void AttemptWindow::Permit::wait_for_grant(Callback<> on_granted) {
@@ -58,7 +72,11 @@ void AttemptWindow::Permit::wait_for_grant(Callback<> on_granted) {
 void AttemptWindow::Permit::release() {
   if (!is_granted_ && !is_waiting()) return;
   unlink();
-  if (std::exchange(is_granted_, false)) --window_.get_queue(kind_).in_flight_count;
+  if (std::exchange(is_granted_, false)) {
+    Queue& queue = window_.get_queue(kind_);
+    --queue.in_flight_count;
+    queue.in_flight_bytes -= size_bytes_;
+  }
   window_.schedule_grants();
 }
 
@@ -78,6 +96,12 @@ Duration AttemptWindow::get_timeout(RequestKind kind, bool opens_connection) con
 
 Duration AttemptWindow::get_connect_timeout() const {
   return (kColdRoundTripCount - 1) * reads_.latencies.get_timeout();
+}
+
+Duration AttemptWindow::get_max_silence(RequestKind kind) const {
+  const Duration target_delay =
+      kind == RequestKind::Read ? options_.read_target_delay : options_.mutation_target_delay;
+  return std::max(durations::kStep, get_queue(kind).limit.get_base_latency() + target_delay);
 }
 
 bool AttemptWindow::is_slow_read(Duration latency, bool has_opened_connection) const {
@@ -171,19 +195,21 @@ void AttemptWindow::grant_permits() {
   while (Permit* const permit = select_waiter(order_.is_newest_first(time))) {
     order_.record_grant(permit->initial_counts_, permit->start_time_, permit->timeout_, time);
     permit->unlink();
-    permit->is_granted_ = true;
-    ++get_queue(permit->kind_).in_flight_count;
+    permit->mark_granted();
     std::exchange(permit->on_granted_, nullptr)();
   }
   if (reads_.waiters.empty() && mutations_.waiters.empty()) order_.record_empty_queue();
 }
 
 AttemptWindow::Permit* AttemptWindow::select_waiter(bool prefers_newest) {
-  if (!reads_.waiters.empty() && !reads_.has_room()) return nullptr;
   Permit* best_permit = nullptr;
   for (Queue* const queue : {&reads_, &mutations_}) {
-    if (queue->waiters.empty() || !queue->has_room()) continue;
+    if (queue->waiters.empty()) continue;
     Permit& permit = prefers_newest ? queue->waiters.back() : queue->waiters.front();
+    if (!permit.fits_window()) {
+      if (queue == &reads_) return nullptr;
+      continue;
+    }
     if (!best_permit || (permit.start_time_ > best_permit->start_time_) == prefers_newest) {
       best_permit = &permit;
     }

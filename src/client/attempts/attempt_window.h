@@ -19,6 +19,8 @@ struct AttemptWindowOptions {
   // The queue delays that the window steers toward.
   Duration read_target_delay;
   Duration mutation_target_delay;
+  // Up to DelayLimit::kInitialLimit attempts may always be in flight if their sizes total less.
+  size_t min_size_bytes = 0;
 };
 
 // Bounds the first attempts that a client has in flight on one channel, to all nodes together, and
@@ -32,12 +34,14 @@ class AttemptWindow {
   class Permit : public boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
-    // `start_time` and `timeout` are those of the operation.
-    Permit(AttemptWindow& window, RequestKind kind, MonotonicTime start_time, Duration timeout)
+    // `start_time`, `timeout` and `size_bytes` are those of the operation.
+    Permit(AttemptWindow& window, RequestKind kind, MonotonicTime start_time, Duration timeout,
+           size_t size_bytes = 0)
         : window_(window),
           kind_(kind),
           start_time_(start_time),
           timeout_(timeout),
+          size_bytes_(size_bytes),
           initial_counts_(window.order_.record_operation()) {}
     Permit(const Permit&) = delete;
     ~Permit() { release(); }
@@ -54,10 +58,14 @@ class AttemptWindow {
    private:
     friend class AttemptWindow;
 
+    bool fits_window() const;
+    void mark_granted();
+
     AttemptWindow& window_;
     const RequestKind kind_;
     const MonotonicTime start_time_;
     const Duration timeout_;
+    const size_t size_bytes_;
     const ServiceOrder::Counts initial_counts_;
     bool is_granted_ = false;
     Callback<> on_granted_;
@@ -69,6 +77,8 @@ class AttemptWindow {
   Duration get_timeout(RequestKind kind, bool opens_connection) const;
   // Returns what a new connection adds to it.
   Duration get_connect_timeout() const;
+  // Returns the age at which an unanswered attempt has exceeded the target delay.
+  Duration get_max_silence(RequestKind kind) const;
   // Returns whether `latency` is far above that of the other recent reads.
   bool is_slow_read(Duration latency, bool has_opened_connection) const;
   // Returns whether no recent reply has shown a queue.
@@ -102,10 +112,9 @@ class AttemptWindow {
     LatencyEstimator latencies;
     DelayLimit limit;
     size_t in_flight_count = 0;
+    size_t in_flight_bytes = 0;
     MonotonicTime high_delay_time = MonotonicTime::min();
     boost::intrusive::list<Permit, boost::intrusive::constant_time_size<false>> waiters;
-
-    bool has_room() const { return limit.has_room(in_flight_count); }
   };
 
   Queue& get_queue(RequestKind kind) { return kind == RequestKind::Read ? reads_ : mutations_; }

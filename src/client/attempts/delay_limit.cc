@@ -6,6 +6,9 @@ namespace reckon {
 namespace {
 
 constexpr Duration kBaseLatencyPeriod = 10s;
+// A long path shows as this many consecutive latencies within a sixteenth of the lowest so far.
+constexpr int kConstantLatencyCount = 3;
+constexpr int kConstantLatencyDivisor = 16;
 constexpr int64_t kMaxSampleCount = 8;
 // Bounds the effect of one sample on the mean, as a multiple of the target.
 constexpr int kMaxDelayRatio = 4;
@@ -18,8 +21,20 @@ void DelayLimit::update_base_latency(Duration latency, MonotonicTime time) {
     period_end_time_ = time + kBaseLatencyPeriod;
   }
   min_latencies_[0] = std::min(min_latencies_[0], latency);
-  // A latency that persists at the lowest limit is not one that this client can reduce.
-  base_latency_ = limit_ <= 1 ? std::ranges::min(min_latencies_) : std::min(base_latency_, latency);
+  const bool is_constant =
+      latency <= kMaxConstantLatency &&
+      std::chrono::abs(latency - lifetime_min_latency_) <= latency / kConstantLatencyDivisor;
+  constant_latency_count_ =
+      is_constant ? std::min(constant_latency_count_ + 1, kConstantLatencyCount) : 0;
+  lifetime_min_latency_ = std::min(lifetime_min_latency_, latency);
+  if (constant_latency_count_ == kConstantLatencyCount && latency > kMaxBaseLatency) {
+    base_latency_ = lifetime_min_latency_;
+  } else if (limit_ <= 1) {
+    // A latency that persists at the lowest limit is not one that this client can reduce.
+    base_latency_ = std::ranges::min(min_latencies_);
+  } else {
+    base_latency_ = std::min(base_latency_, latency);
+  }
 }
 
 void DelayLimit::record_latency(Duration latency, size_t in_flight_count, Duration target_delay,

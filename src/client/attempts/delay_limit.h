@@ -16,6 +16,7 @@ class DelayLimit {
   bool has_room(size_t in_flight_count) const { return in_flight_count + 1 <= limit_; }
   // A moving mean.
   Duration get_queue_delay() const { return queue_delay_; }
+  Duration get_base_latency() const { return base_latency_; }
 
   // Lowers the base latency. Clients that start during an overload see no queue-free reply from a
   // node, and would otherwise take most of the capacity.
@@ -32,8 +33,10 @@ class DelayLimit {
   }
 
  private:
-  // A latency that is always higher than this counts as a queue.
+  // A latency that is always higher than this counts as a queue. The second limit applies while
+  // the latency is constant, and exceeds the round-trip time of a satellite link.
   static constexpr Duration kMaxBaseLatency = 250ms;
+  static constexpr Duration kMaxConstantLatency = 750ms;
   static constexpr Duration kLimitLifetime = 1s;
 
   void update_base_latency(Duration latency, MonotonicTime time);
@@ -44,6 +47,9 @@ class DelayLimit {
   Duration base_latency_ = kMaxBaseLatency;
   // The minimum latencies of the current period and of the previous one.
   std::array<Duration, 2> min_latencies_{kMaxBaseLatency, kMaxBaseLatency};
+  Duration lifetime_min_latency_ = Duration::max();
+  // The consecutive latencies that were close to `lifetime_min_latency_`.
+  int constant_latency_count_ = 0;
   MonotonicTime period_end_time_ = MonotonicTime::min();
 };
 

@@ -31,8 +31,9 @@ void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
   silence_start_time_.reset();
 }
 
-void NodeHealth::record_delivery(NodeId node, MonotonicTime send_time, MonotonicTime time) {
-  const State& state = get_state(node);
+void NodeHealth::record_delivery(NodeId node, MonotonicTime send_time, MonotonicTime time,
+                                 bool repeats_mutation) {
+  State& state = get_state(node);
   loss_share_ -= loss_share_ / kLossSampleCount;
   if (!state.has_lost_packet) return;
   if (send_time < *state.silent_time) {
@@ -51,15 +52,27 @@ void NodeHealth::record_delivery(NodeId node, MonotonicTime send_time, Monotonic
   if (has_cut_off_ended) {
     std::ranges::for_each(states_, &State::clear_marks);
     loss_share_ = 1;
-    transient_loss_end_time_ = time + kCutOffBacklogDuration;
+    transient_loss_end_time_ = backlog_end_time_ = time + kCutOffBacklogDuration;
   } else if (*state.silent_time > time - kMaxLossAge &&
+             (repeats_mutation || !state.may_hold_packets) &&
              std::exchange(last_loss_node_, node) != node) {
-    transient_loss_end_time_ = time + kMaxLossAge;
+    state.loss_time = *state.silent_time;
+    transient_loss_end_time_ = state.loss_end_time = time + kMaxLossAge;
   }
 }
 
-void NodeHealth::mark_packet_lost(NodeId node) {
-  if (std::exchange(get_state(node).has_lost_packet, true)) return;
+void NodeHealth::refute_loss(NodeId node, MonotonicTime send_time) {
+  State& state = get_state(node);
+  if (send_time >= state.loss_time) return;
+  state.loss_time = state.loss_end_time = MonotonicTime::min();
+  transient_loss_end_time_ = std::max(
+      backlog_end_time_, std::ranges::max(states_, {}, &State::loss_end_time).loss_end_time);
+}
+
+void NodeHealth::mark_packet_lost(NodeId node, bool may_be_held) {
+  State& state = get_state(node);
+  state.may_hold_packets = may_be_held && (state.may_hold_packets || !state.has_lost_packet);
+  if (std::exchange(state.has_lost_packet, true)) return;
   loss_share_ = std::min(1.0, loss_share_ + 1.0 / kLossSampleCount);
 }
 

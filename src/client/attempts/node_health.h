@@ -33,9 +33,15 @@ class NodeHealth {
   void mark_silent(NodeId node, bool is_unreachable, MonotonicTime time);
 
   // Follows mark_silent() if the network has probably dropped the request or its reply.
-  void mark_packet_lost(NodeId node);
-  // Precedes record_reply() for the reply to an attempt at `send_time`.
-  void record_delivery(NodeId node, MonotonicTime send_time, MonotonicTime time);
+  // `may_be_held` is for a datagram with a mutation, which may instead wait for another member.
+  void mark_packet_lost(NodeId node, bool may_be_held = false);
+  // Precedes record_reply() for the reply to an attempt at `send_time`. Only one that
+  // `repeats_mutation` shows that a mutation was lost, and not held.
+  void record_delivery(NodeId node, MonotonicTime send_time, MonotonicTime time,
+                       bool repeats_mutation = false);
+  // For any reply of `node` to an attempt at `send_time`. If that attempt was taken for a transient
+  // loss, the reply to a later one has merely overtaken it.
+  void refute_loss(NodeId node, MonotonicTime send_time);
   // Returns whether many recent packets were lost, and some on links that work. That is the only
   // sign of congestion in front of a short queue. A quiet client rarely uses a link again soon, so
   // it can attribute only few losses.
@@ -95,9 +101,14 @@ class NodeHealth {
     std::optional<MonotonicTime> silent_time;
     MonotonicTime next_probe_time;
     MonotonicTime rejoin_end_time = MonotonicTime::min();
+    // Of the last transient loss: its `silent_time`, and until when it counts.
+    MonotonicTime loss_time = MonotonicTime::min();
+    MonotonicTime loss_end_time = MonotonicTime::min();
     uint32_t in_flight_count = 0;
     bool is_unreachable = false;
     bool has_lost_packet = false;
+    // Valid with `has_lost_packet`: each of those packets may instead be held by the node.
+    bool may_hold_packets = false;
 
     void clear_marks() {
       silent_time.reset();
@@ -118,6 +129,7 @@ class NodeHealth {
   double loss_share_ = 0;
   // Until then, a link that has lost a packet and delivered a later one explains `loss_share_`.
   MonotonicTime transient_loss_end_time_ = MonotonicTime::min();
+  MonotonicTime backlog_end_time_ = MonotonicTime::min();
   std::optional<NodeId> last_loss_node_;
   MapPointer newest_map_;
   // By host label, when it last was slow.

@@ -25,13 +25,10 @@ Duration ServiceChecker::check_service(Duration duration) {
   for (const ObjectName& name : cluster_.get_history().list_names()) {
     if (name.pool == pool.name) names_by_pg[cluster_.locate_key(name.key)].push_back(name);
   }
-  const size_t pgs_per_client = std::max(pool.pg_count, pool.coding ? 4U : 8U);
-  client_count_ = (names_by_pg.size() + pgs_per_client - 1) / pgs_per_client;
-  SimulatedClient* client = &client_;
-  for (size_t index = 0; auto& [pg, names] : names_by_pg) {
-    if (index > 0 && index % pgs_per_client == 0) client = &cluster_.add_client();
-    ++index;
-    tasks_.spawn(check_pg(*client, std::move(names), cluster_.get_time() + duration));
+  const uint32_t full_rate_pg_count = std::max(pool.pg_count, pool.coding ? 4U : 8U);
+  pause_factor_ = (pg_count + full_rate_pg_count - 1) / full_rate_pg_count;
+  for (auto& [pg, names] : names_by_pg) {
+    tasks_.spawn(check_pg(std::move(names), cluster_.get_time() + duration));
   }
   const bool has_ended = cluster_.run_until([this] { return tasks_.get_task_count() == 0; },
                                             duration + 2 * kPromisedMaxStall);
@@ -40,8 +37,7 @@ Duration ServiceChecker::check_service(Duration duration) {
 }
 
 // Writes the first of `names`. The others may need a holder that is no longer a member.
-Task<void> ServiceChecker::check_pg(SimulatedClient& client, std::vector<ObjectName> names,
-                                    Duration end_time) {
+Task<void> ServiceChecker::check_pg(std::vector<ObjectName> names, Duration end_time) {
   Scheduler& scheduler = cluster_.get_admin_process();
   while (cluster_.get_time() < end_time) {
     const Duration start_time = cluster_.get_time();
@@ -52,7 +48,7 @@ Task<void> ServiceChecker::check_pg(SimulatedClient& client, std::vector<ObjectN
     const PgId read_pg = cluster_.locate_key(read_name.key);
     const bool was_covered = is_covered_by_p9(pg) && is_covered_by_p9(read_pg);
     const Result<void> result = co_await write_and_read(
-        client, names.front(), read_name, are_shards_covered_by_p9(read_pg), deadline);
+        names.front(), read_name, are_shards_covered_by_p9(read_pg), deadline);
     if (!result && is_exempt_ && is_exempt_()) {
       RECKON_COUNT_EVENT("simulator_service_exempted");
     } else if (was_covered) {
@@ -65,24 +61,23 @@ Task<void> ServiceChecker::check_pg(SimulatedClient& client, std::vector<ObjectN
       longest_stall_ = std::max(longest_stall_, stall);
     }
     const Duration pause = cluster_.get_random().draw_log_uniform_duration(50ms, 1s);
-    co_await sleep_for(scheduler, client_count_ * pause);
+    co_await sleep_for(scheduler, pause_factor_ * pause);
   }
 }
 
-Task<Result<void>> ServiceChecker::write_and_read(SimulatedClient& client, ObjectName written_name,
-                                                  ObjectName read_name, bool reads_content,
-                                                  Duration deadline) {
+Task<Result<void>> ServiceChecker::write_and_read(ObjectName written_name, ObjectName read_name,
+                                                  bool reads_content, Duration deadline) {
   const auto get_timeout = [&] { return std::max<Duration>(deadline - cluster_.get_time(), 1us); };
   History& history = cluster_.get_history();
   const PutOptions put_options{.timeout = get_timeout()};
-  RECKON_CO_RETURN_IF_ERROR(co_await history.put_object(client, written_name, 10, put_options));
+  RECKON_CO_RETURN_IF_ERROR(co_await history.put_object(client_, written_name, 10, put_options));
   const StatOptions stat_options{.timeout = get_timeout()};
-  const Result<ObjectStat> stat = co_await history.stat_object(client, read_name, stat_options);
+  const Result<ObjectStat> stat = co_await history.stat_object(client_, read_name, stat_options);
   if (!has_error_code(stat, ErrorCode::NotFound)) RECKON_CO_RETURN_IF_ERROR(stat);
   if (!stat || !reads_content) co_return {};
   RECKON_COUNT_EVENT("simulator_coded_service_checked");
   const GetOptions get_options{.timeout = get_timeout()};
-  RECKON_CO_RETURN_IF_ERROR(co_await history.get_object(client, read_name, get_options));
+  RECKON_CO_RETURN_IF_ERROR(co_await history.get_object(client_, read_name, get_options));
   co_return {};
 }
 

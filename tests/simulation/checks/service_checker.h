@@ -11,9 +11,6 @@ namespace reckon::simulation {
 // all reach each other, and that `core_nodes` include R eligible hosts. The other conditions are
 // evaluated here, from the committed pg record and the simulated processes, with no function of the
 // product.
-//
-// `client` checks 8 replicated or 4 coded pgs, or as many as the pool was created with. Those that
-// splits add beyond that get further clients; see journal/bugs/CLIENT-50.md.
 class ServiceChecker {
  public:
   static constexpr Duration kPromisedMaxStall = 5s;
@@ -29,9 +26,9 @@ class ServiceChecker {
   Duration check_service(Duration duration);
 
  private:
-  Task<void> check_pg(SimulatedClient& client, std::vector<ObjectName> names, Duration end_time);
-  Task<Result<void>> write_and_read(SimulatedClient& client, ObjectName written_name,
-                                    ObjectName read_name, bool reads_content, Duration deadline);
+  Task<void> check_pg(std::vector<ObjectName> names, Duration end_time);
+  Task<Result<void>> write_and_read(ObjectName written_name, ObjectName read_name,
+                                    bool reads_content, Duration deadline);
   bool is_covered_by_p9(PgId pg) const;
   // Returns whether the pg is coded, and the core has all holders of k complete slots.
   bool are_shards_covered_by_p9(PgId pg) const;
@@ -42,9 +39,9 @@ class ServiceChecker {
   std::set<NodeId> core_nodes_;
   Duration max_stall_;
   std::function<bool()> is_exempt_;
-  // Stretches the pauses, so that the total rate stays within what the tiny simulated stores
-  // compact.
-  int64_t client_count_ = 1;
+  // Splits do not raise the rate of puts, since the smallest simulated stores compact only about
+  // six a second. All pgs still start at once.
+  int64_t pause_factor_ = 1;
   Duration longest_stall_{};
   TaskScope tasks_;
 };

@@ -336,6 +336,27 @@ TEST_F(ServiceDelay, ClientClosesAStalledConnectionOnceARelayHasServedItsRequest
   EXPECT_FALSE(transport.is_connected(primary, Channel::Data));
 }
 
+// SVC-10. TCP's next retransmission on each connection is seconds away, as if a firewall had
+// dropped its state. Pings through the other nodes would use those connections too.
+TEST_F(ServiceDelay, ClientWhoseConnectionsAreAllDeadPollsByDatagram) {
+  options.network.tcp = SimulatedTcpOptions{.dead_peer_timeout = 30s};
+  start_cluster();
+  for (int count = 0; count < 4; ++count) write_request_rows(1);
+  Messenger& messenger = client->get_process().get_messenger();
+  const Destination primary = get_member(0).get_destination();
+  ASSERT_TRUE(cluster->wait_for(messenger.call(primary, PingRequest{}, {1s, Channel::Bulk})));
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    ASSERT_TRUE(cluster->wait_for(messenger.call(node.get_destination(), PingRequest{}, {1s})));
+    cluster->get_network().block_link(client->get_machine(), node.get_machine());
+    std::ignore = messenger.call(node.get_destination(), PingRequest{}, {20s});
+  }
+  cluster->run_for(9s);
+  cluster->get_network().heal_partitions();
+  start_put(*client, "key");
+  EXPECT_LE(finish_puts(), 1500);
+  EXPECT_FALSE(messenger.get_transport().is_connected(primary, Channel::Bulk));
+}
+
 // The client's latency estimates are high from an earlier fault when it loses most of its links.
 TEST_F(ServiceDelay, ClientFindsManyBrokenLinksQuicklyAfterSlowReplies) {
   options.node_count = 24;

@@ -335,6 +335,7 @@ TEST(AttemptPolicy, PermitUse) {
       {"refused", sent().fail(ErrorCode::Unavailable, 1ms).at(1ms), PermitUse::Release},
       {"nothing is answered", sent().at(499ms), PermitUse::Keep},
       {"long silence", sent().at(500ms), PermitUse::KeepAndShrinkWindow},
+      {"long path", sent().at(500ms).set(&Observations::max_silence, 750ms), PermitUse::Keep},
       {"send timeout", sent().at(2s), PermitUse::Release},
       {"cut-off", sent().at(3s).set(&Observations::is_cut_off, true),
        PermitUse::KeepAndShrinkWindow},

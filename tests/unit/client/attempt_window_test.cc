@@ -129,6 +129,23 @@ TEST_F(AttemptWindowTest, ReducedLimitExpiresOnlyWhileNothingIsInFlight) {
   EXPECT_FALSE(try_acquire());
 }
 
+TEST_F(AttemptWindowTest, LowestLimitAllowsSeveralAttemptsBelowTheMinimumSize) {
+  const auto count_permits = [&](size_t size_bytes) {
+    AttemptWindow window(process_, {250ms, 250ms, 1s, 1s, /*min_size_bytes=*/kMiB});
+    window.record_overload(RequestKind::Read, process_.get_time());
+    std::deque<AttemptWindow::Permit> permits;
+    while (
+        permits.emplace_back(window, RequestKind::Read, process_.get_time(), kTimeout, size_bytes)
+            .try_acquire()) {
+    }
+    return permits.size() - 1;
+  };
+  EXPECT_EQ(count_permits(4 * kMiB), 1);
+  EXPECT_EQ(count_permits(667'000), 1);
+  EXPECT_EQ(count_permits(200'000), 5);
+  EXPECT_EQ(count_permits(1), DelayLimit::kInitialLimit);
+}
+
 TEST_F(AttemptWindowTest, PermitsAreGrantedInOrderAndNeverInsideARelease) {
   add_clients(1);
   AttemptWindow& window = windows_[0];

@@ -76,6 +76,39 @@ TEST_F(ScriptedClusterTest, RefusalAfterTheSendTimeoutLeavesTheOutcomeUnknown) {
   EXPECT_EQ(get_outcome(put_key(/*timeout=*/context.options.send_timeout + 1s)), "outcome_unknown");
 }
 
+// CLIENT-50.
+TEST_F(ScriptedClusterTest, LongRoundTripIsNotTakenForOverload) {
+  SimulatedNetworkOptions& network = simulation.get_network().get_options();
+  network.min_latency = 295ms;
+  network.max_latency = 300ms;
+  for (int index = 0; index < 8; ++index) ASSERT_TRUE(get_key());
+  for (int round = 0; round < 4; ++round) {
+    std::vector<Future<Result<Object>>> gets;
+    while (gets.size() < 32) gets.push_back(start_get(kKey, 5s));
+    for (const auto& get : gets) ASSERT_EQ(get_outcome(simulation.wait_for(get)), "ok") << round;
+  }
+}
+
+// Seed 4416: without credit, each put spent its turn on a poll, and then queued again.
+TEST_F(ScriptedClusterTest, RefusedPutsOfACongestedClientShareTheirPolls) {
+  ASSERT_TRUE(put_key());
+  for (uint32_t id = 0; id < nodes.size(); ++id) {
+    const MonotonicTime time = process.get_time();
+    context.node_health.mark_silent(NodeId{id}, /*is_unreachable=*/false, time);
+    context.node_health.mark_packet_lost(NodeId{id});
+    context.node_health.record_delivery(NodeId{id}, time, time);
+    context.node_health.record_reply(NodeId{id}, time);
+    nodes[id].edit_header = [](ReplyHeader& header) { header.max_map_age = 50ms; };
+  }
+  get_primary().error_code = ErrorCode::Unavailable;
+  std::vector<Future<Result<Version>>> puts;
+  while (puts.size() < 25) puts.push_back(start_put(5s));
+  simulation.run_for(2s);
+  ASSERT_FALSE(context.has_spare_capacity(process.get_time()));
+  get_primary().error_code.reset();
+  for (const auto& put : puts) ASSERT_EQ(get_outcome(simulation.wait_for(put)), "ok");
+}
+
 class SilentNodesTest : public ScriptedClusterTest {
  protected:
   void SetUp() override {
