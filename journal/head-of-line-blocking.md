@@ -119,3 +119,6 @@ up to 1, with a half-life of 2 s. A half-life of 1 s left the p50 at 17 ms in on
 
 Three runs of 3 s on an idle Zen 3 guest gave a p50 of 4.7, 4.5 and 4.5 ms and a **p99 of 13, 21 and 30 ms**, at 567, 502 and 487 MiB/s. The target of 20 ms is met in one of three. The rule needs a few slow writes to
 keep its pause, and a small put waits for the slowest of three writes whose own p99 was 6 to 14 ms on Zen 5. No run without pauses was made on that guest. A primary that gets no small writes does not pause.
+
+In runs of 5 s, dd961bf7 had a p99 of 37, 36 and 14 ms at 512, 526 and 421 MiB/s, against 72, 91 and 78 ms for release 0.4. The run that met the target was the one whose large puts were
+slowed by steal. The others wrote about 8 GiB, which may have filled [the host's write cache](huge-page-buffers.md#what-limits-a-put); that was not verified.

@@ -53,7 +53,20 @@ Four changes followed:
 
 ## Result
 
-[performance.md](../docs/performance.md#large-objects) has the figures with all four changes. The loops' time fell to 0.4 to 0.6 times
+Commit eed03ff has all four changes. Cells are medians (ranges) of three alternating runs of 2 s, and the host took CPU time away during the third.
+
+| Load | MiB/s, 0.4 | MiB/s | CPU us per MiB, 0.4 / now | Of that on event loops |
+|---|---|---|---|---|
+| Cached get, one node, 12 connections | 4,575 (4,310-4,648) | 8,875 (4,833-8,890) | 859 / 1,313 | 218 / 96 |
+| Cached get of 1 MiB, six nodes | 9,502 (6,355-9,817) | 9,878 (8,102-11,038) | 1,370 / 1,301 | 305 / 128 |
+| Put on tmpfs, three nodes | 1,097 (1,068-1,192) | 1,481 (1,481-1,504) | 7,926 / 7,279 | 2,465 / 1,031 |
+
+| 1 MiB on tmpfs, ops/s, in the same runs | Encrypted Ceph | Reckon | Ratio |
+|---|---|---|---|
+| Cached get | 8,828 (8,462-9,126) | 9,068 (6,961-10,260) | 1.03 |
+| Put | 1,772 (1,714-1,980) | 2,370 (1,102-2,443) | 1.34 |
+
+The loops' time fell to 0.4 to 0.6 times
 that of release 0.4, and one process serves 1.9 times the cached gets. The other targets were missed:
 
 | Measure | Target | Measured |
@@ -100,6 +113,9 @@ At equal rates a cached get costs no more than in release 0.4, so its higher cos
 [performance.md](../docs/performance.md#large-objects) has each interface. The largest gap was Python's get, which copied the result and took its page faults on one thread.
 Up to eight threads now share that. A put did not gain from a window of 16 or 32 chunks, or from 16 MiB in execution at the primary. By the costs below, one connection's
 cipher and socket work take about 1 ms for each MiB, and a stream has one connection on each hop.
+
+The S3 get is the slowest get, at 1,088 MiB/s against 1,861 for Python, and its limit is the client. In three gets of 512 MiB on a busy machine, curl took 908, 806 and 895 us of
+CPU time for each MiB on its one thread, which allows about 1,150 MiB/s. The gateway's busiest thread took 652, 605 and 617.
 
 A window of 32 raised a streaming get from 1,729 (1,459-1,773) to 2,290 (2,130-2,299) MiB/s. It stays at 8: it bounds a stream's memory, and the time for which a chunk may wait behind others on a link that becomes slow.
 

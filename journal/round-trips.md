@@ -40,6 +40,24 @@ of 667 kB took 9.7 round trips against 9.8, and one of 3 MiB 18 against 20, in o
 
 Long-lived clients at ten operations a second took 1.17 sends. About 0.06 of the excess is the puts of several chunks, and 0.04 the gets above 4 MiB.
 
+## Sends by cause
+
+A temporary trace of each request counted the sends of `video-real` at dd961bf7, on 30 nodes without a fault. Each run had about 4,000 operations in 20 s.
+The short-lived clients were those of setup F: 200 that start cold, make one operation a second, and live for a mean of 60 s. Each cell has every run.
+
+| Sends for each operation, beyond the first | Short-lived clients | 20 long-lived clients |
+|---|---|---|
+| A client's start: its map, its ticket and a ping | 0.108, 0.100, 0.112 | 0.006, 0.006 |
+| The marker and the chunks of a put above 1 MiB | 0.061, 0.072, 0.085 | 0.053, 0.054 |
+| The chunks of a get above 4 MiB | 0.067, 0.072, 0.046 | 0.011, 0.003 |
+| A datagram whose data was too large, mostly a client's first read | 0.050, 0.044, 0.052 | 0.003, 0.005 |
+| Hedges and retries | At most 0.001 | At most 0.001 |
+| **All sends** | **1.29, 1.29, 1.29** | **1.07, 1.06** |
+
+The third row depends on which of the few large files a run draws. A client makes only 15 operations in such a run, which makes its start the largest cause. A node could return the ticket with the map,
+as a monitor does, but that changes a message and saves only 0.04. Without the first datagram too, 1.20 would remain, and each client of small objects would [pay a handshake](#not-built). Neither was built.
+Setup F measured 1.43 with a flapping rack and 12 to 16% steal. Hedges, retries and map polls are the likely difference, but were not counted there.
+
 ## The receive window
 
 Bare TCP through the same device, with an exchange in place of the TLS handshake. Cells are the round trips for 100 kB / 667 kB / 4 MiB, one run each.
