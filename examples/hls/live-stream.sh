@@ -46,7 +46,7 @@ echo "Publishing $duration_s one-second segments at $playlist_url"
 RECKON_TOKEN=$(create_token --write) "$(dirname "$0")/publish.sh" "$playlist_url" \
     -loglevel error -re -f lavfi -i "testsrc2=rate=$frame_rate:duration=$duration_s" \
     -codec:v libx264 -preset veryfast -tune zerolatency -g "$frame_rate" \
-    -hls_time 1 -hls_list_size 10 &
+    -hls_time 1 -hls_list_size "$duration_s" &
 publisher_pid=$!
 
 wait_until "$reckon" stat default/live/index.m3u8

@@ -62,7 +62,7 @@ find_missing_file() { # NAME
 
 upload_segments() { # NAME...
     local name open_paths
-    open_paths=$(readlink "/proc/$ffmpeg_pid/fd"/* || true)
+    open_paths=$(readlink "/proc/$ffmpeg_pid/fd"/* 2>/dev/null || true)
     for name in "$@"; do
         [[ $name != *.key ]] || fail "refusing to publish the key $name; use -hls_key_info_file"
         [[ $open_paths$'\n' != *"$output_directory/$name"$'\n'* ]] || continue

@@ -15,6 +15,7 @@ from harness.gateway import ISOLATED_AWS_ENVIRONMENT, Gateway
 from harness.processes import TIMEOUT_S, run_command
 
 JAVASCRIPT_DIRECTORY = Path(__file__).parent / "javascript"
+SOURCE_TIME_S = 1_600_000_000.25
 FILE_SIZES = {
     "empty": 0, "with space.ts": 100, "a+b": 200, "100%25 sure%": 300, "x&y=z": 400,
     "two..dots/..hidden": 500, "видео/日本語.ts": 70_000, "multipart.mp4": 17 << 20,
@@ -39,6 +40,8 @@ def source_directory(tmp_path):
         path = tmp_path / "source" / name
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(os.urandom(size))
+        # Last-Modified is rounded down; `aws s3 sync` would upload a file of its second twice.
+        os.utime(path, (SOURCE_TIME_S, SOURCE_TIME_S))
     return tmp_path / "source"
 
 

@@ -1,10 +1,12 @@
 """Connections and transfers that outlast a pause, a revocation, a limit or the gateway."""
 
+import fcntl
 import os
 import signal
 import socket
 import ssl
 import subprocess
+import termios
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from http.client import HTTPResponse, IncompleteRead
@@ -12,12 +14,13 @@ from xml.etree import ElementTree
 
 import pytest
 
-from harness.gateway import Gateway, get_error_code
+from harness.gateway import LONG_TIMEOUT_OPTIONS, Gateway, get_error_code
 from harness.known_bugs import check_promise, mark_known_bug
 from harness.processes import RECKON, TIMEOUT_S, run_command, wait_until
 from test_s3_http import MIB, TARGET, connect_to, format_head, read_response, start_put
 
 KIB = 1 << 10
+THREAD_COUNT = 2
 
 
 @contextmanager
@@ -40,6 +43,20 @@ def pause_nodes(cluster, nodes=None):
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
+
+
+def wait_until_acknowledged(connection):
+    """Afterwards, the gateway's kernel has all that was sent on `connection`."""
+    wait_until(lambda: not any(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4))),
+               "an empty send queue")
+
+
+def wait_until_dispatched(gateway, connection):
+    """Waits until a gateway of THREAD_COUNT threads has seen all that was sent on `connection`."""
+    wait_until_acknowledged(connection)
+    # Each connection goes to the next thread, which handles events in order. These need no node.
+    for _ in range(THREAD_COUNT):
+        assert gateway.send_request("PATCH", "/").status == 405
 
 
 def create_certificate(directory, *key_options):
@@ -121,6 +138,7 @@ def test_pause_cancels_no_pipelined_upload_of_an_unchanged_key(cluster, gateway,
             cluster.run_cli("put", "default/object", "-", stdin=b"earlier")
             time.sleep(1)
             connection.sendall(format_upload("object", bytes(40 * KIB)))
+            wait_until_acknowledged(connection)
             connection.close()
     count_name = 'request_duration_seconds_count{operation="PutObject"}'
     wait_until(lambda: gateway.read_metric(count_name) == 3, "the last upload")
@@ -167,8 +185,9 @@ def test_data_behind_an_upload_does_not_hide_its_close(cluster, gateway, format_
     assert cluster.get_object("playlist") == b"later"
 
 
-def test_data_behind_a_queued_upload_does_not_refuse_a_later_put(cluster, gateway, format_upload):
+def test_data_behind_a_queued_upload_does_not_refuse_a_later_put(cluster, format_upload):
     """The upload counts from its own arrival, which precedes the put."""
+    gateway = Gateway(cluster, f"gateway.thread_count={THREAD_COUNT}", options=LONG_TIMEOUT_OPTIONS)
     with connect_to(gateway) as uploads, connect_to(gateway) as connection:
         uploads.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         uploads.sendall(format_upload("first"))
@@ -179,6 +198,7 @@ def test_data_behind_a_queued_upload_does_not_refuse_a_later_put(cluster, gatewa
                     (connection, format_head(gateway, "PUT", TARGET, {"Content-Length": "5"})),
                     (uploads, format_upload("last"))):
                 sender.sendall(data)
+                wait_until_dispatched(gateway, sender)
                 time.sleep(0.5)
         wait_until(lambda: cluster.query_json("list", "default")["objects"][3:], "the uploads")
         connection.sendall(b"later")
@@ -191,17 +211,21 @@ def test_data_behind_a_queued_upload_does_not_refuse_a_later_put(cluster, gatewa
     ("/default/source", {"x-amz-checksum-algorithm": "CRC32"}, True)])
 def test_slow_copy_sends_its_status_early(cluster, target, headers, is_successful):
     """A client's read timeout would cancel a copy that sends nothing."""
-    gateway = Gateway(cluster, "gateway.client_timeout=3s")
+    gateway = Gateway(cluster, "gateway.client_timeout=3s", f"gateway.thread_count={THREAD_COUNT}",
+                      options=LONG_TIMEOUT_OPTIONS)
     s3 = gateway.create_client()
     s3.put_bucket_cors(Bucket="default", CORSConfiguration={
         "CORSRules": [{"AllowedOrigins": ["*"], "AllowedMethods": ["PUT"]}]})
     content = os.urandom(3 * MIB)
     s3.put_object(Bucket="default", Key="source", Body=content)
     s3.put_object(Bucket="default", Key="object", Body=b"old")
+    # The copy must find both versions older than itself, despite the margin for clock drift.
+    time.sleep(1)
     headers = {**headers, "x-amz-copy-source": "default/source", "Origin": "http://site"}
     with connect_to(gateway) as connection:
         with pause_nodes(cluster):
             connection.sendall(format_head(gateway, "PUT", target, headers))
+            wait_until_dispatched(gateway, connection)
             time.sleep(2)
         response = HTTPResponse(connection)
         response.begin()

@@ -52,7 +52,8 @@ def test_rules_select_origins_methods_and_headers(gateway, s3):
         s3.get_bucket_cors(Bucket="default")
 
 
-def test_browser_plays_and_uploads_from_another_origin(cluster, gateway, s3, tmp_path):
+def test_browser_plays_and_uploads_from_another_origin(cluster, gateway, s3, tmp_path,
+                                                       tmp_path_factory):
     results = Queue()
 
     class PageHandler(SimpleHTTPRequestHandler):
@@ -80,11 +81,13 @@ def test_browser_plays_and_uploads_from_another_origin(cluster, gateway, s3, tmp
     query = urlencode({"playlist": f"{gateway.url}/default/index.m3u8",
                        "upload": s3.generate_presigned_url("put_object", parameters),
                        "deletion": s3.generate_presigned_url("delete_object", parameters)})
+    # The browser's child processes outlive it, and their writes would fail the removal of tmp_path.
+    profile_directory = tmp_path_factory.mktemp("profile")
     with start_process(
         "chromium", "--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server",
         "--disable-background-networking", "--disable-component-update", "--disable-sync",
         "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-        f"--user-data-dir={tmp_path}/profile", *(["--no-sandbox"] if os.geteuid() == 0 else []),
+        f"--user-data-dir={profile_directory}", *(["--no-sandbox"] if os.geteuid() == 0 else []),
         f"{origin}/player.html?{query}",
     ) as browser:
         result = results.get(timeout=TIMEOUT_S)

@@ -115,7 +115,9 @@ def test_cache_gives_its_memory_to_transfers(cluster):
     assert 28 * MIB <= gateway.read_metric("gateway_reserved_bytes") <= 33 * MIB
     # One key may take 3/4 of what the cache leaves, which must become more than 40 MiB.
     with ExitStack() as stack:
-        uploads = [stack.enter_context(start_put(gateway, 12 * MIB)) for _ in range(4)]
+        # Overlapping puts of one key get 503 if their first reads take over 100 ms.
+        uploads = [stack.enter_context(start_put(gateway, 12 * MIB, f"/default/upload{index}"))
+                   for index in range(4)]
         for size_bytes in (11 * MIB, MIB):
             for upload in uploads:
                 upload.sendall(bytes(size_bytes))

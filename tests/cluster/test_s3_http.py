@@ -29,9 +29,9 @@ def format_head(gateway, method, target, headers):
     return f"{method} {target} HTTP/1.1\r\n{lines}\r\n".encode()
 
 
-def start_put(gateway, size):
+def start_put(gateway, size, target=TARGET):
     connection = connect_to(gateway)
-    connection.sendall(format_head(gateway, "PUT", TARGET, {"Content-Length": str(size)}))
+    connection.sendall(format_head(gateway, "PUT", target, {"Content-Length": str(size)}))
     return connection
 
 

@@ -2,18 +2,37 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+from pathlib import Path
 
-from harness.gateway import Gateway
-from harness.processes import TIMEOUT_S
+from harness.gateway import LONG_TIMEOUT_OPTIONS, Gateway
+from harness.processes import TIMEOUT_S, wait_until
+
+
+def wait_until_commit_times_are_saved(cluster):
+    """Writes other keys until each node has saved a state from after this call."""
+    paths = [cluster.get_data_directory(node) / "commit-times" for node in cluster.nodes]
+    modified_times = {path: set() for path in paths}
+    indexes = count()
+
+    def has_saved_repeatedly():
+        cluster.put_object(f"other{next(indexes)}", b"")
+        for path in filter(Path.exists, paths):
+            modified_times[path].add(path.stat().st_mtime_ns)
+        # The first change may be that of a save which had already begun.
+        return all(len(times) > 3 for times in modified_times.values())
+
+    wait_until(has_saved_repeatedly, "new files of commit times")
 
 
 def test_puts_of_recent_keys_wait_for_a_restart_of_all_nodes(cluster):
-    gateway = Gateway(cluster)
+    gateway = Gateway(cluster, options=LONG_TIMEOUT_OPTIONS)
     targets = [f"/default/playlist{index}" for index in range(8)]
     # A gateway knows the times of its own writes.
     for target in targets:
         cluster.put_object(target.removeprefix("/default/"), b"old")
-    # Longer than the interval of the file "commit-times", but within the expiry clock's margin.
+    wait_until_commit_times_are_saved(cluster)
+    # Longer than the margin for clock drift, but within the expiry clock's margin.
     time.sleep(1.5)
     cluster.kill_daemons(cluster.nodes)
     with ThreadPoolExecutor(len(targets)) as executor:

@@ -18,6 +18,8 @@ from harness.metrics import read_metric
 from harness.processes import RECKON, TIMEOUT_S, start_process, wait_until
 
 REGION = "us-east-1"
+# For requests that wait for stopped nodes, whose return has no time bound on a busy machine.
+LONG_TIMEOUT_OPTIONS = ("--timeout=60s",)
 ISOLATED_AWS_ENVIRONMENT = {
     "AWS_EC2_METADATA_DISABLED": "true",
     "AWS_CONFIG_FILE": os.devnull,
@@ -56,7 +58,7 @@ class Gateway:
     `credentials` may read and write every bucket.
     """
 
-    def __init__(self, cluster, *settings, certificate_path=None, program=RECKON):
+    def __init__(self, cluster, *settings, certificate_path=None, program=RECKON, options=()):
         self.port = cluster.enter_context(reserve_ports()).getsockname()[1] - 1
         self.address = f"127.0.0.1:{self.port}"
         self.url = f"{'https' if certificate_path else 'http'}://{self.address}"
@@ -71,7 +73,7 @@ class Gateway:
             self.process = cluster.enter_context(start_process(
                 *cluster.get_command_prefix("load"),
                 program, "gateway", "run", "--config", config_path, "--listen", self.address,
-                *(f"--set={setting}" for setting in settings), stderr=log,
+                *options, *(f"--set={setting}" for setting in settings), stderr=log,
             ))
         self.metrics_address = wait_until(self.find_metrics_address, "the gateway to start")
 
