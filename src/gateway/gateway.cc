@@ -59,10 +59,12 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
   Result<void> start_serving() {
     RECKON_RETURN_IF_ERROR(certificates_.load_changed_files());
     create_spill_file();
-    // The kernel must not end a connection with a closed window before ClientSocket does.
-    Result<FileDescriptor> socket = net::open_listening_socket(
-        options_.listen_address,
-        ClientSocket::kMaxSavedTimeoutCount * std::min<Duration>(options_.client_timeout, 24h));
+    // The kernel must not end a connection with a closed window before ClientSocket does, whose
+    // last write into the send buffer can be later than the closing of the window.
+    const Duration max_wait_time =
+        ClientSocket::kMaxSavedTimeoutCount * std::min<Duration>(options_.client_timeout, 24h);
+    Result<FileDescriptor> socket =
+        net::open_listening_socket(options_.listen_address, max_wait_time + 1min);
     RECKON_RETURN_IF_ERROR(socket);
     RECKON_RETURN_IF_ERROR(wait_for(poller_.connect_to_cluster()));
     poller_.start_polling();
