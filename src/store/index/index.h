@@ -47,6 +47,8 @@ class Index : public IndexSpace {
   virtual void cache_value(std::string_view /*key*/, std::string_view /*value*/) {}
   // Does so for `keys` by parallel reads. Blocks. A failure shows in get_status().
   virtual void load_values(std::vector<std::string> /*keys*/) {}
+  // Likewise loads the first rows of each prefix for later cursors, unless the index is small.
+  virtual void load_prefixes(std::vector<std::string> /*prefixes*/) {}
   // Calls `on_ready`, possibly inside this call, when find_value() will not wait for the disk.
   virtual void prefetch_value(std::string_view key, Callback<> on_ready) = 0;
   // As above, for many keys that `on_ready` changes and that are not expected to be read soon.

@@ -19,7 +19,7 @@ constexpr int kOffsetBitCount = 36;
 constexpr uint64_t kRelocationBit = uint64_t{1} << 27;
 
 constexpr size_t kMaxLoadPercent = 80;
-constexpr size_t kResizedLoadPercent = 64;
+constexpr size_t kResizedLoadPercent = 72;
 constexpr size_t kMinLoadPercent = 40;
 constexpr size_t kSpareSlotCount = 4;
 

@@ -41,8 +41,8 @@ class LocationEntry {
   boost::endian::little_uint64_t position_ = 0;
 };
 
-// A set of entries that is searched by fingerprint, with linear probing. It grows by a quarter at a
-// time, so an entry takes 15 to 19 bytes, against up to 33 in a table that doubles. The order of
+// A set of entries that is searched by fingerprint, with linear probing. It grows by a ninth at a
+// time, so an entry takes 15 to 17 bytes, against up to 33 in a table that doubles. The order of
 // its slots depends only on its changes, which keeps simulations deterministic.
 class LocationSet {
  public:

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <future>
+#include <span>
 
 #include "common/event_counter.h"
 #include "common/result.h"
@@ -25,9 +26,27 @@ constexpr size_t kPrefetchedRowCount = 1024;
 // The lookups of one loop iteration share background jobs of this size, because a job costs the
 // loop more than a lookup. See journal/store-index.md.
 constexpr size_t kMaxJobLookupCount = 16;
-// Of load_values(). The disk's queue depth limits it, not the CPU.
+// Of start_jobs(). The disk's queue depth limits it, not the CPU.
 constexpr size_t kMaxLoadThreadCount = 32;
 constexpr size_t kMinLookupCountPerThread = 128;
+constexpr size_t kMinPrefixCountPerThread = 8;
+// In a smaller index, threads would save load_prefixes() too little time.
+constexpr uint64_t kMinParallelScanBytes = 32 * kMiB;
+
+// Passes consecutive parts of `keys` to `run_job`, each on its own thread. Starts no job if one
+// part of `min_job_size` would hold all keys.
+template <typename Job>
+auto start_jobs(std::span<const std::string> keys, size_t min_job_size, Job run_job) {
+  const size_t job_size = std::max(keys.size() / kMaxLoadThreadCount + 1, min_job_size);
+  std::vector<std::future<decltype(run_job(keys))>> jobs;
+  if (keys.size() <= job_size) return jobs;
+  for (size_t offset = 0; offset < keys.size(); offset += job_size) {
+    // If no thread can start, get() runs the job.
+    jobs.push_back(std::async(std::launch::async | std::launch::deferred, run_job,
+                              keys.subspan(offset, std::min(job_size, keys.size() - offset))));
+  }
+  return jobs;
+}
 
 rocksdb::Status load_into_block_cache(rocksdb::DB& database, std::string_view prefix,
                                       std::string_view key) {
@@ -85,22 +104,28 @@ class RocksDbIndex final : public Index {
   void load_values(std::vector<std::string> keys) override {
     std::erase_if(keys, [&](const std::string& key) { return is_value_buffered(key); });
     std::ranges::sort(keys);
-    const size_t job_size =
-        std::max(keys.size() / kMaxLoadThreadCount + 1, kMinLookupCountPerThread);
-    if (keys.size() <= job_size || !database_->get_handle()) return;
-    std::vector<std::future<Result<ValuesByKey>>> jobs;
-    for (auto first = keys.begin(); first != keys.end();) {
-      const auto last = first + std::min<ptrdiff_t>(job_size, keys.end() - first);
-      // If no thread can start, get() runs the job.
-      jobs.push_back(std::async(std::launch::async | std::launch::deferred, [this, first, last] {
-        return read_values(*database_, {first, last});
-      }));
-      first = last;
-    }
-    for (auto& job : jobs) {
+    if (!database_->get_handle()) return;
+    const auto read_part = [this](std::span<const std::string> part) {
+      return read_values(*database_, {part.begin(), part.end()});
+    };
+    for (auto& job : start_jobs(keys, kMinLookupCountPerThread, read_part)) {
       const Result<ValuesByKey> values = job.get();
       if (!values) return stop_with_error(values.error());
       for (const auto& [key, value] : *values) cache_value(key, value);
+    }
+  }
+
+  void load_prefixes(std::vector<std::string> prefixes) override {
+    if (database_->get_size().disk_bytes < kMinParallelScanBytes) return;
+    const auto load_part = [handle = database_->get_handle()](std::span<const std::string> part) {
+      for (const std::string& prefix : part) {
+        rocksdb::Status status = load_into_block_cache(*handle, prefix, prefix);
+        if (!status.ok()) return status;
+      }
+      return rocksdb::Status::OK();
+    };
+    for (auto& job : start_jobs(prefixes, kMinPrefixCountPerThread, load_part)) {
+      check_status(job.get());
     }
   }
 

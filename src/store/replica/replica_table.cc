@@ -310,6 +310,12 @@ ReplicaTable::State ReplicaTable::save_state() {
 }
 
 void ReplicaTable::restore_state(const State& state) {
+  std::vector<std::string> chunk_prefixes;
+  chunk_prefixes.reserve(state.replicas.size());
+  for (const auto& [pg, saved] : state.replicas) {
+    chunk_prefixes.push_back(RequestTable::make_chunk_prefix(pg));
+  }
+  index_.load_prefixes(std::move(chunk_prefixes));
   for (const auto& [pg, saved] : state.replicas) {
     Replica& replica = get_or_create_replica(pg);
     replica.state = {

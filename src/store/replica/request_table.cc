@@ -118,8 +118,12 @@ void RequestTable::save_rows(Index& index, PgId pg) {
   valid_through_ = kMaxSequence;
 }
 
+std::string RequestTable::make_chunk_prefix(PgId pg) {
+  return std::string(IndexKey(IndexTable::Requests, pg.pool.value, pg.index));
+}
+
 void RequestTable::load_rows(Index& index, PgId pg) {
-  const std::string prefix(IndexKey(IndexTable::Requests, pg.pool.value, pg.index));
+  const std::string prefix = make_chunk_prefix(pg);
   const auto cursor = index.open_cursor(prefix, CursorMode::Blocking);
   for (cursor->seek_key(prefix); cursor->has_row(); cursor->advance_key()) {
     if (cursor->get_value().empty()) continue;

@@ -43,6 +43,8 @@ class RequestTable {
   // chunks whose rows were removed.
   void save_rows(Index& index, PgId pg);
   void load_rows(Index& index, PgId pg);
+  // Returns the common prefix of the keys of the chunks.
+  static std::string make_chunk_prefix(PgId pg);
   void erase_saved_rows(Index& index, PgId pg);
 
  private:

@@ -120,6 +120,30 @@ TEST_P(IndexTest, FindsTheRowsBetweenLongRunsOfErasedKeys) {
   check_prefix("o");
 }
 
+TEST_P(IndexTest, ScansOfLoadedPrefixesNeedNoPrefetch) {
+  reopen_index();
+  // 40 MB of incompressible rows, because a small index ignores load_prefixes().
+  std::vector<std::string> prefixes(100);
+  for (size_t index = 0; index < prefixes.size(); ++index) {
+    prefixes[index] = fmt::format("o{:03}", index);
+    for (int number = 0; number < 100; ++number) {
+      std::string value(4000, 0);
+      std::ranges::generate(value, [&] { return static_cast<char>(random_.draw_bits()); });
+      const std::string key = prefixes[index] + std::to_string(number);
+      index_->put_value(key, expected_[key] = value);
+    }
+  }
+  write_checkpoint();
+  reopen_index();
+  check_prefix(prefixes[50]);
+  EXPECT_EQ(std::exchange(prefetch_count_, 0) > 0, GetParam() == IndexKind::RocksDb);
+
+  index_->load_prefixes(prefixes);
+  for (const std::string& prefix : prefixes) check_prefix(prefix);
+  EXPECT_EQ(prefetch_count_, 0);
+  EXPECT_TRUE(index_->get_status());
+}
+
 TEST_P(IndexTest, ScanContinuesAtAnUncachedTableFile) {
   const RocksDbOptions options{.table_file_bytes = 1};
   reopen_index(options);
