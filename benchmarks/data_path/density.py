@@ -2,6 +2,7 @@
 
     PYTHONPATH=tests/cluster python3 -m benchmarks.data_path.density load DIRECTORY --objects N
     PYTHONPATH=tests/cluster python3 -m benchmarks.data_path.density measure DIRECTORY
+    PYTHONPATH=tests/cluster python3 -m benchmarks.data_path.density scrub DIRECTORY
     PYTHONPATH=tests/cluster python3 -m benchmarks.data_path.density split DIRECTORY
 
 Loading is separate, because it takes minutes, and 400 bytes of disk for each object. `split`
@@ -128,6 +129,17 @@ class DenseNode(Reckon):
         return {"serving_s": serving_s, "table_s": time.monotonic() - start_time,
                 "resident_mib": self.read_resident_mib()}
 
+    def measure_scrub(self) -> Row:
+        metric_name = 'events_total{event="store_scrub_completed"}'
+        scrub_count, pid = self.read_metric(metric_name), self.get_node_pids()[0]
+        start_time, start_cpu_us = time.monotonic(), read_cpu_us(pid)
+        run_command(self.program, "scrub", "start", "--config", self.config_path)
+        while self.read_metric(metric_name) == scrub_count:
+            time.sleep(0.1)
+        object_count = int(self.count_path.read_text())
+        return {"objects_per_s": object_count / (time.monotonic() - start_time),
+                "node_cpu_us": (read_cpu_us(pid) - start_cpu_us) / object_count}
+
     def measure_read_latency(self) -> Row:
         command = self.make_command("video", concurrency=1)
         option_index = command.index("--concurrency")
@@ -153,7 +165,7 @@ class DenseNode(Reckon):
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("action", choices=("load", "measure", "split"))
+    parser.add_argument("action", choices=("load", "measure", "scrub", "split"))
     parser.add_argument("directory", type=Path)
     parser.add_argument("--program", type=Path, default=RECKON)
     parser.add_argument("--objects", type=int, default=1_500_000)
@@ -170,6 +182,8 @@ def main() -> None:
                 "puts_per_s": options.objects / (time.monotonic() - start_time),
                 "resident_mib": node.read_resident_mib(),
             })
+        if options.action == "scrub":
+            return printer.print_row(node.measure_scrub())
         if options.action == "split":
             return node.measure_split(printer)
         for case in options.cases:
