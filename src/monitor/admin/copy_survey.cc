@@ -28,14 +28,18 @@ void record_locators(CopySurvey& survey, Member holder, const ReplicaSummary& re
   const SurveyedLocators locators{replica.locator_digest,
                                   activation.find_member(holder.store_id) != nullptr &&
                                       replica.has_whole_log(activation.id) &&
-                                      replica.claims.get_prefix_end() >= activation.start_after};
+                                      replica.claims.get_prefix_end() >= activation.start_after,
+                                  replica.pending.after};
+  // A member with a lower watermark may still have a locator whose shards are partly collected.
   const auto get_rank = [](const SurveyedLocators& entry) {
-    return std::pair(entry.has_whole_history, entry.digest.version_count);
+    return std::tuple(entry.has_whole_history, entry.has_whole_history ? entry.committed : 0,
+                      entry.digest.version_count);
   };
   SurveyedLocators& best = survey.locators[replica.pg];
   if (get_rank(locators) > get_rank(best)) {
     best.digest = locators.digest;
     best.has_whole_history = locators.has_whole_history;
+    best.committed = locators.committed;
     if (best.has_whole_history) best.replicas = {holder};
   }
   if (!best.has_whole_history && locators.digest.version_count > 0) best.replicas.push_back(holder);

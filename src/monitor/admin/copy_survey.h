@@ -12,6 +12,7 @@ struct SurveyedLocators {
   VersionDigest digest;
   // The replica is a member with the whole history.
   bool has_whole_history = false;
+  Sequence committed = 0;
   // The stores that together have the locators: that member, or else all that have answered.
   std::vector<Member> replicas;
 };

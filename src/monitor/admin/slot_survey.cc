@@ -56,17 +56,49 @@ PgsByNode group_pgs_by_primary(const CopySurvey& survey) {
   return pgs_by_primary;
 }
 
+// Returns the summaries of the holders at `holder_index` in the slots of `pgs`.
+Task<SummarizeShardSetsRequest::Reply> summarize_sets(const MonitorContext& context,
+                                                      const CopySurvey& survey,
+                                                      const std::vector<PgId>& pgs,
+                                                      size_t holder_index) {
+  PgsByNode sets_by_holder;
+  for (const PgId pg : pgs) {
+    const std::vector<Slot>& slots = survey.slot_tables.at(pg).slots;
+    for (size_t index = 0; index < slots.size(); ++index) {
+      if (holder_index >= slots[index].holders.size()) continue;
+      const auto [node_id, store_id] = slots[index].holders[holder_index];
+      if (is_store_up(*survey.map, node_id, store_id))
+        sets_by_holder[node_id].push_back(pg.get_shard_set(index));
+    }
+  }
+  co_return co_await query_nodes<SummarizeShardSetsRequest>(context, *survey.map,
+                                                            std::move(sets_by_holder));
+}
+
+// Returns the number of shards on the former holders of each shard set of `pgs`.
+Task<std::map<PgId, uint64_t>> count_former_shards(const MonitorContext& context,
+                                                   const CopySurvey& survey,
+                                                   const std::vector<PgId>& pgs) {
+  std::map<PgId, uint64_t> counts;
+  for (size_t holder_index = 1;; ++holder_index) {
+    const auto sets = co_await summarize_sets(context, survey, pgs, holder_index);
+    if (sets.empty()) co_return counts;
+    for (const auto& [set, summary] : sets) counts[set] += summary.digest.version_count;
+  }
+}
+
 enum class ShardEvidence : uint8_t { Incomplete, Complete, NeedsComparison };
 
 ShardEvidence assess_shard_set(const Slot& slot, const ShardSetSummary& set,
-                               const SurveyedLocators& surveyed) {
+                               uint64_t former_shard_count, const SurveyedLocators& surveyed) {
   using enum ShardEvidence;
   const VersionDigest locators = surveyed.digest;
   if (surveyed.has_whole_history && locators.version_count == 0) return Complete;
   if (set.store_id != slot.holders.front().store_id || set.corrupt_count > 0) return Incomplete;
   if (surveyed.has_whole_history && set.digest == locators) return Complete;
-  // Uncollected shards make the digests differ, and so does an old disk.
-  const bool has_enough_shards = set.digest.version_count >= locators.version_count;
+  // Uncollected shards make the digests differ, and so do an old disk and an unfinished move.
+  const bool has_enough_shards =
+      set.digest.version_count + former_shard_count >= locators.version_count;
   return slot.is_complete && has_enough_shards ? NeedsComparison : Incomplete;
 }
 
@@ -95,17 +127,13 @@ Task<void> survey_slots(const MonitorContext& context, CopySurvey& survey) {
   const ClusterMap& map = *survey.map;
   auto surveys =
       co_await query_nodes<SurveySlotsRequest>(context, map, group_pgs_by_primary(survey));
-  PgsByNode sets_by_holder;
-  for (const auto& [pg, table] : survey.slot_tables) {
-    if (!surveys[pg].intact_slots.empty() || !survey.locators.contains(pg)) continue;
-    for (size_t index = 0; index < table.slots.size(); ++index) {
-      const auto [node_id, store_id] = table.slots[index].holders.front();
-      if (is_store_up(map, node_id, store_id))
-        sets_by_holder[node_id].push_back(pg.get_shard_set(index));
-    }
+  std::vector<PgId> unsurveyed_pgs;
+  for (const PgId pg : std::views::keys(survey.slot_tables)) {
+    if (surveys[pg].intact_slots.empty() && survey.locators.contains(pg))
+      unsurveyed_pgs.push_back(pg);
   }
-  const auto sets =
-      co_await query_nodes<SummarizeShardSetsRequest>(context, map, std::move(sets_by_holder));
+  const auto sets = co_await summarize_sets(context, survey, unsurveyed_pgs, /*holder_index=*/0);
+  auto former_shard_counts = co_await count_former_shards(context, survey, unsurveyed_pgs);
 
   size_t visited_count = 0;
   std::map<NodeId, std::vector<CompareShardSetsRequest>> comparisons;
@@ -117,7 +145,8 @@ Task<void> survey_slots(const MonitorContext& context, CopySurvey& survey) {
     for (size_t index = 0; index < table.slots.size(); ++index) {
       Slot& slot = table.slots[index];
       if (const auto set = sets.find(pg.get_shard_set(index)); set != sets.end()) {
-        const ShardEvidence evidence = assess_shard_set(slot, set->second, survey.locators.at(pg));
+        const ShardEvidence evidence = assess_shard_set(
+            slot, set->second, former_shard_counts[set->first], survey.locators.at(pg));
         slot.is_complete = evidence != ShardEvidence::Incomplete;
         needs_comparison |= evidence == ShardEvidence::NeedsComparison;
         // Any holder can show that the shards of a locator have not been collected.

@@ -43,11 +43,31 @@ Task<bool> mark_intact_shards(ShardClient& holders, NodeId node_id, ShardTarget 
     if (!scan) co_return false;
     for (const IndexedShard& shard : scan->shards) {
       const auto locator = locators.find(shard.id);
-      if (locator != locators.end()) locator->second.intact_slots[target.slot] = !shard.is_corrupt;
+      if (locator != locators.end() && !shard.is_corrupt)
+        locator->second.intact_slots.set(target.slot);
     }
     version = scan->next_version;
   }
   co_return true;
+}
+
+// Fails unless the table has the current holders of `request`, since a slot whose former holders
+// were not listed would make its locators seem collected.
+Task<Result<SlotTable>> read_compared_table(PgContext& context,
+                                            const CompareShardSetsRequest& request) {
+  ReadSlotTablesRequest read;
+  read.known_versions[request.pg] = 0;
+  const auto tables = co_await context.services.read_slot_tables(std::move(read));
+  RECKON_CO_RETURN_IF_ERROR(tables);
+  const auto table = tables->find(request.pg);
+  const auto is_current = [&](const auto& entry) {
+    const std::vector<Slot>& slots = table->second.slots;
+    return entry.first < slots.size() && slots[entry.first].holders.front() == entry.second;
+  };
+  if (table != tables->end() && std::ranges::all_of(request.holders, is_current)) {
+    co_return table->second;
+  }
+  co_return make_error(ErrorCode::Unavailable, "the slot table of pg {} has changed", request.pg);
 }
 
 }  // namespace
@@ -56,6 +76,8 @@ Task<Result<CompareShardSetsRequest::Reply>> compare_shard_sets(PgContext& conte
                                                                 ShardClient& holders,
                                                                 CompareShardSetsRequest request) {
   RECKON_COUNT_EVENT("pg_shard_sets_compared");
+  const Result<SlotTable> table = co_await read_compared_table(context, request);
+  RECKON_CO_RETURN_IF_ERROR(table);
   Store& store = context.store;
   const RangeSet claims = store.get_replica(request.pg).claims;
   ComparedLocators locators = co_await list_locators(store, request.pg, request.has_whole_history);
@@ -67,17 +89,25 @@ Task<Result<CompareShardSetsRequest::Reply>> compare_shard_sets(PgContext& conte
   }
 
   TaskScope tasks;
-  std::map<SlotIndex, Future<bool>> listings;
-  for (const auto& [slot, holder] : request.holders) {
-    // The leader's table may be unconfirmed, so its version must raise no drop fence.
-    const ShardTarget target{request.pg, slot, holder.store_id, /*table_version=*/0};
-    listings[slot] =
-        start_task(tasks, mark_intact_shards(holders, holder.node_id, target, locators));
-  }
+  std::multimap<SlotIndex, Future<bool>> listings;
   CompareShardSetsRequest::Reply slots;
+  for (const SlotIndex slot : std::views::keys(request.holders)) {
+    slots.insert(slot);
+    for (const SlotHolder& holder : table->slots[slot].holders) {
+      if (holder != request.holders.at(slot) &&
+          !is_store_up(*context.map, holder.node_id, holder.store_id)) {
+        slots.erase(slot);
+        continue;
+      }
+      // A drop fence would let the holder drop its set without a survey.
+      const ShardTarget target{request.pg, slot, holder.store_id, /*table_version=*/0};
+      listings.emplace(
+          slot, start_task(tasks, mark_intact_shards(holders, holder.node_id, target, locators)));
+    }
+  }
   for (const auto& [slot, listing] : listings) {
     const bool is_listed = co_await listing;
-    if (is_listed) slots.insert(slot);
+    if (!is_listed) slots.erase(slot);
   }
   for (const ComparedLocator& locator : std::views::values(locators)) {
     if (locator.may_be_replaced && locator.intact_slots.none()) continue;

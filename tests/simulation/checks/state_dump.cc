@@ -33,6 +33,17 @@ void log_record(PgId pg, const PgRecord& record) {
   }
 }
 
+void log_slot_table(PgId pg, const SlotTable& table) {
+  for (size_t index = 0; index < table.slots.size(); ++index) {
+    std::string holders;
+    for (const SlotHolder& holder : table.slots[index].holders) {
+      holders += fmt::format(" node{}", holder.node_id);
+    }
+    spdlog::info("pg {}: slot {} complete={}:{}", pg, index, table.slots[index].is_complete,
+                 holders);
+  }
+}
+
 void log_replicas(const SimulatedNode& node) {
   for (const PgId pg : node.get_store()->list_pgs()) {
     const ReplicaState& replica = node.get_store()->get_replica(pg);
@@ -63,7 +74,10 @@ void log_cluster_state(SimulatedCluster& cluster) {
     }
     return;
   }
-  for (const PgId pg : list_all_pgs(*map)) log_record(pg, *cluster.find_pg_record(pg));
+  for (const PgId pg : list_all_pgs(*map)) {
+    log_record(pg, *cluster.find_pg_record(pg));
+    if (const SlotTable* const table = cluster.find_slot_table(pg)) log_slot_table(pg, *table);
+  }
   for (const SimulatedNode& node : cluster.get_nodes()) {
     const NodeLiveness liveness = map->get_liveness(node.get_id());
     const NodeInfo* const info = map->find_node(node.get_id());

@@ -1,5 +1,7 @@
 // The interleavings of a split with the shard protocol. See journal/pg-split.md.
 
+#include <ranges>
+
 #include "simulation/checks/shard_convergence.h"
 #include "simulation/runtime/outcome_name.h"
 #include "simulation/scenarios/coding_scenario.h"
@@ -117,6 +119,86 @@ TEST_F(CodedSplit, NoMemberVotesThatAShardOfTheSplitParentIsGarbage) {
   check.coding = {parent_table, {lower_shard, upper_shard}};
   split_pool();
   EXPECT_TRUE(call_as_peer(b, ConfirmVersionsRequest{{check}}).value().confirmed_indexes.empty());
+}
+
+// The upper child cannot peer without its primary. Only former holders have its shard.
+class BlockedChild : public CodedSplit {
+ protected:
+  BlockedChild() {
+    FrameHold& digests = holds.hold_messages<DigestShardsRequest>();
+    split_pool();
+    wait_for_child_activation(upper);
+    drain_unchanged_holders();
+    cluster.run_for(2s);
+    const std::vector<Member> members = cluster.find_pg_record(upper)->writable.members;
+    primary = &cluster.get_node(members.front().node_id);
+    for (const Member& member : members) cluster.get_node(member.node_id).crash();
+    for (const Member& member : std::span(members).subspan(1))
+      cluster.get_node(member.node_id).start();
+    holds.release_frames(digests);
+    cluster.run_for(3s);
+
+    cluster.get_shard_checker().allow_data_loss();
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      const std::vector<SlotHolder> holders = cluster.find_slot_table(upper)->slots[slot].holders;
+      SimulatedNode& node = cluster.get_node(holders.back().node_id);
+      if (&node == primary) continue;
+      ShardStore& shards = node.get_store()->get_shards();
+      if (holders.size() > 1) {
+        former_sets[upper.get_shard_set(slot)] = &shards;
+      } else {
+        erase_upper_shard(shards, upper.get_shard_set(slot));
+      }
+    }
+  }
+
+  void drain_unchanged_holders() {
+    const ReplicaSet members = cluster.get_replica_set(upper);
+    for (const Slot& slot : std::vector(cluster.find_slot_table(upper)->slots)) {
+      const NodeId id = slot.holders.front().node_id;
+      if (slot.holders.size() > 1 || std::ranges::count(members, id) > 0) continue;
+      change_nodes(NodeAction::Drain, {cluster.get_node(id)});
+    }
+  }
+
+  void erase_upper_shard(ShardStore& shards, PgId set) {
+    TaskScope erasure;
+    erasure.spawn(shards.erase_shard(set, upper_shard));
+    wait_until([&] { return erasure.get_task_count() == 0; });
+  }
+
+  Result<Epoch> declare_primary_lost() {
+    return cluster.wait_for(
+        cluster.call_admin(ChangeNodesRequest{NodeAction::DeclareLost, {primary->get_id()}}));
+  }
+
+  SimulatedNode* primary = nullptr;
+  std::map<PgId, ShardStore*> former_sets;
+};
+
+// OPS-82.
+TEST_F(BlockedChild, FormerHoldersShowThatItsPrimaryMayBeDeclaredLost) {
+  const Result<Epoch> epoch = declare_primary_lost();
+  ASSERT_TRUE(epoch) << epoch.error().message;
+  wait_for_child_activation(upper);
+  expect_both_values();
+  wipe_nodes({*primary});
+  start_nodes({*primary});
+}
+
+TEST_F(BlockedChild, FormerHolderWithAnotherShardDoesNotCount) {
+  std::map<PgId, Shard> erased_shards;
+  for (const auto& [set, shards] : former_sets | std::views::drop(1)) {
+    erased_shards[set] = cluster.wait_for(shards->read_shard(set, upper_shard)).value();
+    erase_upper_shard(*shards, set);
+    cluster.wait_for(shards->write_placeholder(set, lower_shard, hash_object_name(upper_key)));
+  }
+  EXPECT_TRUE(has_error_code(declare_primary_lost(), ErrorCode::Unsafe));
+  EXPECT_GT(count_events("pg_shard_sets_compared"), 0);
+  for (const auto& [set, shard] : erased_shards) {
+    ASSERT_TRUE(cluster.wait_for(former_sets[set]->write_shard(set, shard)));
+  }
+  start_nodes({*primary});
 }
 
 }  // namespace

@@ -64,6 +64,32 @@ TEST_F(ShardRetirement, HoldersWithUncollectedShardsCount) {
   start_nodes({a, outer_holder});
 }
 
+// OPS-82. `b` loses the watermark of the deletion, so it has the locator again.
+TEST_F(ShardRetirement, PartlyCollectedShardsAreNoMissingOnes) {
+  const ShardId id = put_coded_value("deleted");
+  put_coded_value("key");
+  ASSERT_EQ(run_mutation(a, make_delete("deleted")), "applied");
+  cluster.run_for(100ms);
+  b.crash(CrashMode::PowerLoss);
+  const MutateFuture put = start_mutation(a, make_put("other", ""));
+  cluster.run_for(50ms);
+  crash_nodes({a, c, outer_holder});
+  start_nodes({b, c});
+  cluster.run_for(3s);
+  ASSERT_LT(get_replica(b).committed, get_replica(c).committed);
+  bool has_kept_shard = false;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    if (get_holder(slot).is_running() && std::exchange(has_kept_shard, true))
+      destroy_shard(slot, id);
+  }
+  const Result<Epoch> epoch = declare_nodes_lost();
+  ASSERT_TRUE(epoch) << epoch.error().message;
+  wait_for_activation({b, c, d});
+  EXPECT_EQ(read_value(b, "key"), kValue);
+  wipe_nodes({a, outer_holder});
+  start_nodes({a, outer_holder});
+}
+
 // OPS-80.
 TEST_F(ShardRetirement, UncollectedShardDoesNotCountForAMissingOne) {
   put_coded_value("key");

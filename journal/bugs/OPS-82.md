@@ -1,0 +1,15 @@
+# OPS-82: `node lost` overlooks the shards of a pg that cannot peer
+
+**Found by.** The simulator, in 3 of about 7,900 coded seeds, most of them with splits.
+
+**Symptom.** A pg needs `node lost` to peer, and the command demands `--accept-data-loss`, although every record has k shards on nodes that are up. Nothing is lost with that flag either.
+
+**Cause.** Without a primary, the [survey](OPS-80.md) had two gaps:
+
+1. It asked only each slot's current holder. After a split, most slots of the upper child are still on their former holders.
+2. It chose the member with the most locators. One that had lost its last watermark still had a deleted locator, whose shards were partly collected.
+
+**Fix.** The comparing replica reads the slot table, and lists the former holders too. The survey prefers the member with the highest watermark.
+If every surviving member has lost that watermark during a collection, the command still refuses.
+
+**Tests.** `BlockedChild.*` and `ShardRetirement.PartlyCollected*`.
