@@ -37,7 +37,7 @@ The disk limits the puts, so their rate has not changed. An earlier series, at c
 
 A put still makes three passes over its bytes besides the MD5: the read, the cipher and the send.
 
-## Current result
+## After rights and tracing
 
 The same command on the same kind of guest, in three runs that alternated with release 0.4 and MinIO. The program was commit 823659dc, with a switch for each change below. Steal was at most 29 us for each operation.
 
@@ -62,14 +62,42 @@ Commit 6202b751 had four further changes. Each was switched off alone, with the 
 | MD5 batches wait for 25 ms, not 10 | | 1,517, 1,507, 1,665 | No gain |
 | `gateway.thread_count` 4, not 16 | | 1,334, 1,363, 1,410 | See below |
 
+## The apparent regression
+
+The ratios had risen from 0.61 and 0.71 to 0.66 and 0.76, and we blamed the narrow rights and the tracing. That was wrong. A profile showed no function of either,
+and [a third series](results-origin.md) gave 0.58 and 0.72 without any optimization. A get took 531 to 549, 524 to 555 and 530 to 535 us in the three series; it was the figure of 0.4 that moved.
+A put is cheaper where the disk is not throttled.
+
+The gateway hands a whole piece to one `send`, which [had cost the nodes 17%](send-size.md). Here it does not. Gateway CPU for a get in us, with the cluster on tmpfs:
+
+| Variant | Three runs | Decision |
+|---|---|---|
+| None | 506, 496, 505 | |
+| Sends of 65,000 bytes | 541, 520, 535 | Slower |
+| The same with `MSG_MORE` | 536, 517, 525 | Slower |
+| Sends of 130,000 bytes | 531, 510, 528 | Slower |
+| `TCP_NOTSENT_LOWAT` of 4 MB, not 128 KiB | 503, 484, 481 | 4% does not justify 4 MB for each [stalled download](slow-downloads.md) |
+
 ## What stands in the way
+
+`benchmarks/gateway/s3_limit` runs each pass that no gateway can omit by itself, on 16 threads. In the third series, in us for each object:
+
+| Load | Pass | Three runs | Sum | Gateway | Required |
+|---|---|---|---|---|---|
+| Get | Send from the cache | 319, 367, 329 | 329 | 534 | 445 |
+| Put | Receive and send | 345, 409, 362 | 688 | 1,315 | 1,135 |
+| | MD5 in 16 lanes | 130, 130, 137 | | | |
+| | AES-GCM | 159, 199, 189 | | | |
+
+So neither target is below the limit. The rest would have to fall from 205 to 116 us for a get, and from 627 to 447 for a put. It has no large part: for a get it is the
+revalidation at a node, the cache's misses, the wakeups and HTTP, and no function of the gateway has 1% of the samples.
 
 | Load | Share of the gateway's samples |
 |---|---|
 | Get | 35 to 37% is the kernel's copy from the cache into the socket, at 3.6 GB/s for each thread. 9 to 10% is `_raw_spin_unlock_irqrestore`, where wakeups show in a guest. No other function has 3%. |
 | Put | 12 to 13% is the cipher, 10 to 12% MD5, 14 to 17% the two socket copies, 5 to 6% `memmove`, and 12 to 13% context switches and wakeups. |
 
-A get can reach 0.6 only without that copy. For puts, 4 threads take about 12% less time than 16 (against the rows without `perf`), which would still be 0.57. Packing the load onto fewer threads
+For puts, 4 threads take about 12% less time than 16 (against the rows without `perf`), which would still be 0.57. Packing the load onto fewer threads
 needs connections to move between loops, and the write ordering depends on each loop's record of arrival times. It was not built.
 
 ## Not built

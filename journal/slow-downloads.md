@@ -59,3 +59,11 @@ The other 9,000 read ranges, which share nothing. The times are medians of nine 
 | 10,000 | 2.6, 2.4, 2.5 | 84, 72, 86 | 1,550, 1,536, 1,632 | 2,062, 1,995, 2,030 |
 
 The peak is about the limit of 2,048 MiB, which does not count the buffers of the connections.
+
+With 10,000 distinct objects, [the peak is 2,328 to 2,511 MiB](results-origin.md).
+
+## Two equal timeouts
+
+`TCP_USER_TIMEOUT` was exactly the gateway's own maximum. But the kernel counts from the closing of the window, and the gateway from its last write into the send
+buffer, which can be a second later. The kernel therefore ended 7 of 60 stalled downloads first, and `http_client_timeout` missed them. A test that waits for that event
+failed once in five runs of the suite. With a margin of one minute, the gateway ended 120 of 120.

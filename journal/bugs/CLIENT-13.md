@@ -34,3 +34,6 @@ an earlier release had purged cost an open upload its acknowledged parts. That d
 `UploadRemainsTest.HalfDoneCompletionOfRelease01RestoresNoKeyThatRelease03Purged`.
 
 **Independent review.** The argument holds: the two executions leave the same state, and need opposite answers.
+
+**Second review.** It also holds for the state that it does not name. The marker keeps the chunks in both executions, request rows have expired, and compaction may
+have removed the manifest's record, so its absence proves nothing.

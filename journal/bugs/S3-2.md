@@ -47,3 +47,6 @@ and both are equal in the two executions. The gateway must cancel B in the first
 `test_pipelined_upload_does_not_date_from_the_data_behind_it`. The expected failure is `test_pause_cancels_no_pipelined_upload_of_an_unchanged_key`.
 
 **Independent review.** By reading, the fix holds: a timer's deadline never follows its position in the ready list. The argument holds for a pipelined upload; the 250 ms and the 10 s are chosen limits.
+
+**Second review.** Both executions were run against a socket that did not read, with `SO_TIMESTAMP`. They gave the same segment count, the same time of the last data, and
+the later timestamp for every byte, also of A. So Linux keeps nothing that separates them.

@@ -65,3 +65,6 @@ These writes are still refused, which changes nothing and acknowledges nothing:
 `OverlappingWrites.PutOfAKeyThatWasWrittenDirectlyBeforeTheCrashOfAllMembersSurvives`. Every odd seed of the random simulation has the file.
 
 **Independent review.** By reading, the stored write times are safe, also when the expiry clock goes back. So are the saved watermarks, unless two machines share a boot id.
+
+**Second review.** No complete fix exists, but only the second open case proves that: for any retention of tombstones, there is a longer pause. The first case
+is a trade-off. A time in each group commit would remove it, at the price of a new log format.
