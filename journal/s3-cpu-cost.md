@@ -65,7 +65,7 @@ Commit 6202b751 had four further changes. Each was switched off alone, with the 
 ## The apparent regression
 
 The ratios had risen from 0.61 and 0.71 to 0.66 and 0.76, and we blamed the narrow rights and the tracing. That was wrong. A profile showed no function of either,
-and [a third series](results-origin.md) gave 0.58 and 0.72 without any optimization. A get took 531 to 549, 524 to 555 and 530 to 535 us in the three series; it was the figure of 0.4 that moved.
+and [a third series](results-origin.md) gave 0.58 and 0.72 without any optimization. A get took 531 to 549, 524 to 555 and 530 to 535 us in the three series, and that of 0.4 varied as much.
 A put is cheaper where the disk is not throttled.
 
 The gateway hands a whole piece to one `send`, which [had cost the nodes 17%](send-size.md). Here it does not. Gateway CPU for a get in us, with the cluster on tmpfs:
