@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from . import costs, flap, growth, operation_cost, overload, power_on, stalls, zone
+from . import costs, flap, growth, operation_cost, overload, power_on, repair, stalls, zone
 from .options import Options, Report
 
 
@@ -87,6 +87,20 @@ def create_parser() -> argparse.ArgumentParser:
     add_scenario("rolling-restart", stalls.measure_rolling_restart)
     add_scenario("degraded-node", stalls.measure_degraded_node, node_count=24, pg_count=1024,
                  duration_s=60).add_argument("fault", choices=["slow-disk", "packet-loss"])
+
+    def add_layout(parser: argparse.ArgumentParser, rack_count: int) -> None:
+        parser.add_argument("--erasure-code", dest="code", help="converts the pool, as in 8+3")
+        parser.add_argument("--racks", dest="rack_count", type=int, default=rack_count,
+                            help="racks, instead of those of about 40 nodes")
+
+    parser = add_scenario("rack-repair", repair.measure_rack_repair, node_count=30, pg_count=1024,
+                          client_count=64, rate=750, duration_s=15)
+    add_layout(parser, rack_count=15)
+    parser.add_argument("--link-mbit", type=int, default=50, help="of each node, in each direction")
+    parser = add_scenario("zone-return", repair.measure_zone_return, node_count=18, pg_count=512,
+                          client_count=64, rate=2000, duration_s=600)
+    add_layout(parser, rack_count=9)
+    parser.add_argument("fault", choices=["kill", "cut-off"])
 
     parser = add_scenario("growth", growth.measure_growth, rate=5000)
     parser.add_argument("--autoscale", dest="is_autoscaled", action="store_true",

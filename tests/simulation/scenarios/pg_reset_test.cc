@@ -4,6 +4,8 @@
 
 #include "protocol/pg_reset_messages.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "simulation/scenarios/frame_holds.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -117,6 +119,18 @@ TEST_F(PgReset, AbandonedDiskIsRefusedAfterARestartOfTheMonitors) {
   EXPECT_TRUE(cluster.run_until([&] { return !node.is_running(); }));
   EXPECT_TRUE(cluster.get_latest_map()->get_liveness(node.get_id()).is_lost);
   EXPECT_EQ(read_value(), "not_found");
+}
+
+TEST_F(PgReset, PgWhoseHistoryIsLostDuringAMoveCanBeReset) {
+  FrameHolds holds(cluster.get_network());
+  holds.hold_messages<CopyRequest>();
+  change_nodes(NodeAction::Drain, members);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_pg_record(pg)->holders.size() == 6; }));
+  destroy_members();
+  holds.stop_all_holds();
+  cluster.run_for(10s);
+  ASSERT_EQ(read_value(), "unavailable");
+  expect_known_bug("OPS-83", [&] { EXPECT_TRUE(reset_pg()); });
 }
 
 TEST_F(PgReset, HolderThatReturnsFirstPreventsIt) {
