@@ -213,5 +213,7 @@ def test_killed_coded_pool_is_read_collected_and_repaired(start_cluster, archive
     cluster.wipe_directories(cluster.nodes[:replica_count - 1])
     cluster.run_launcher("start")
     wait_until(has_only_live_shards, "the repair of the wiped nodes")
+    # The shards are no evidence that the wiped nodes have their replicas again.
+    cluster.wait_until_healthy()
     cluster.kill_daemons(cluster.nodes[2:replica_count + 1])
     check_objects(cluster, expected)

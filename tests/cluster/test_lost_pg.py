@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness.processes import ExitCode, wait_until
+from harness.processes import RECKON, ExitCode, run_command, wait_until
 
 
 @pytest.mark.parametrize("replaces_disks", [False, True])
@@ -71,7 +71,9 @@ def test_reset_reopens_a_lost_pg_and_keeps_a_disk_that_returns(start_cluster):
     assert cluster.query_json("stat", "default/key")["version"] > old_version
     assert "is not lost" in get_reset_error(f"default.{pg.split('.')[1]}", "--accept-data-loss")
 
-    cluster.start_daemons(members[:1])
+    # The launcher fails if the refused node exits before the launcher has read its pid file.
+    run_command(RECKON, "cluster", "restart", "--dir", cluster.directory, "--node", members[0].id,
+                expected_exit_code=None)
     wait_until(lambda: "from before `reckon pg reset`"
                in cluster.get_log_path(members[0]).read_text(), "the refusal")
     cluster.wipe_directories(members[1:])

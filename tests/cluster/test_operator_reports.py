@@ -161,6 +161,8 @@ def test_launcher_fails_if_it_cannot_identify_a_running_daemon(cluster, action):
 
 
 def test_stop_spares_a_renamed_cluster_whose_path_is_reused(cluster):
+    # A running node exits if its periodic check finds no segment file at the former path.
+    cluster.control_daemons("pause", cluster.daemons)
     renamed = cluster.directory.rename(cluster.directory.with_name("renamed"))
     try:
         cluster.directory.mkdir()
@@ -170,6 +172,7 @@ def test_stop_spares_a_renamed_cluster_whose_path_is_reused(cluster):
     finally:
         shutil.rmtree(cluster.directory)
         renamed.rename(cluster.directory)
+    cluster.control_daemons("resume", cluster.daemons)
     cluster.run_cli("put", "default/key", "-", stdin=b"value")
 
 

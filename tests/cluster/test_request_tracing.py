@@ -19,28 +19,35 @@ def test_slow_chunks_and_parts_name_their_s3_request(start_cluster):
         cluster.wait_until_healthy()
         return Gateway(cluster).create_client()
 
-    def find_records(response, operation):
+    def wait_for_records(response, operation, expected_records):
+        """Returns all records of `operation`. A node writes its log asynchronously."""
         request_id = response["ResponseMetadata"]["RequestId"]
-        return set(re.findall(rf"operation={operation} .* (object=.*) id={request_id} ",
-                              read_node_logs(cluster)))
+        pattern = rf"operation={operation} .* (object=.*) id={request_id} "
+
+        def find_records():
+            return set(re.findall(pattern, read_node_logs(cluster)))
+
+        wait_until(lambda: find_records() >= expected_records, repr(expected_records))
+        return find_records()
 
     cluster = start_cluster("--set=node.slow_request_threshold=0s", monitor_count=1, node_count=1)
     s3 = start_gateway()
     source = {"Bucket": "default", "Key": "source"}
     response = s3.put_object(**source, Body=os.urandom(3 << 19))
-    assert find_records(response, "put") == {
-        'object="source"', 'object="source" record=upload', 'object="source" record=chunk-0',
-        'object="source" record=chunk-1'}
+    records = {'object="source"', 'object="source" record=upload', 'object="source" record=chunk-0',
+               'object="source" record=chunk-1'}
+    assert wait_for_records(response, "put", records) == records
     response = s3.get_object(**source, Range="bytes=1048576-1048580")
     response["Body"].read()
-    assert find_records(response, "get") == {'object="source"', 'object="source" record=chunk-1'}
+    records = {'object="source"', 'object="source" record=chunk-1'}
+    assert wait_for_records(response, "get", records) == records
     upload = {"Bucket": "default", "Key": "copy"}
     upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
 
     response = start_gateway().upload_part_copy(
         **upload, PartNumber=7, CopySource="default/source", CopySourceRange="bytes=0-9")
-    assert 'object="source" record=chunk-0' in find_records(response, "get")
-    assert 'object="copy" record=part-7' in find_records(response, "put")
+    wait_for_records(response, "get", {'object="source" record=chunk-0'})
+    wait_for_records(response, "put", {'object="copy" record=part-7'})
 
 
 def test_nodes_log_bulk_deletions_of_every_interface(start_cluster):

@@ -5,11 +5,13 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from harness.cluster import Cluster, Daemon
-from harness.processes import RECKON, run_command, wait_until
+from harness.processes import RECKON, TIMEOUT_S, run_command, wait_until
 
 PORTS_PER_CLUSTER = 32
 # Below the kernel's ephemeral ports, and below those of the unit tests.
 BASE_PORTS = range(20000, 31000 - PORTS_PER_CLUSTER, PORTS_PER_CLUSTER)
+# About ten tests share the fixed ports of a fixture, and one may have to wait for all the others.
+PORT_TIMEOUT_S = 10 * TIMEOUT_S
 
 
 def try_reserve_range(base_port: int) -> socket.socket | None:
@@ -24,7 +26,8 @@ def try_reserve_range(base_port: int) -> socket.socket | None:
 def reserve_ports(base_ports: Sequence[int] = BASE_PORTS) -> socket.socket:
     """Returns a socket that listens on the last port of a free range, to keep other tests out."""
     return wait_until(lambda: next(filter(None, map(try_reserve_range, base_ports)), None),
-                      f"{PORTS_PER_CLUSTER} consecutive free ports from one of {base_ports}")
+                      f"{PORTS_PER_CLUSTER} consecutive free ports from one of {base_ports}",
+                      timeout_s=PORT_TIMEOUT_S)
 
 
 class LocalCluster(Cluster):

@@ -58,9 +58,9 @@ def is_sanitized(pid: int) -> bool:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[0]) > 1 << 28
 
 
-def wait_until(get_value: Callable[[], Any], description: str) -> Any:
+def wait_until(get_value: Callable[[], Any], description: str, timeout_s: float = TIMEOUT_S) -> Any:
     """Returns the first true result of `get_value`."""
-    deadline = time.monotonic() + TIMEOUT_S
+    deadline = time.monotonic() + timeout_s
     while not (value := get_value()):
         assert time.monotonic() < deadline, f"timed out waiting for {description}"
         time.sleep(0.05)
