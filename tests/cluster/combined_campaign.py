@@ -20,7 +20,7 @@ from audit.verification import find_violations, read_records
 from harness.audit_process import start_audit, stop_and_check
 from harness.growing_cluster import CODING_OPTIONS, GrowingCluster, GrowthFaultInjector
 from harness.load import Load
-from harness.processes import BUILD_DIRECTORY
+from harness.processes import BUILD_DIRECTORY, wait_until
 from test_split_faults import ROUND_COUNT, SEED_COUNT, check_deletion_frees_space
 
 STALL_DURATION_S, STALL_INTERVAL_S = 0.06, 0.02
@@ -41,6 +41,12 @@ class StallingCluster(GrowingCluster):
             arguments.remove("--set=monitor.max_slow_node_percent=0")
             arguments.append("--set=monitor.initial_slow_period=2s")
         return arguments
+
+    def wait_until_stable(self):
+        """Stalls slow the splits down, so the timeout applies to each of their steps."""
+        while (pool := self.get_pool())["pg_count"] < pool["target_pg_count"]:
+            wait_until(lambda: self.get_pool()["pg_count"] > pool["pg_count"], "the next split")
+        super().wait_until_stable()
 
     def signal_daemons(self, daemons, signal_number):
         with self.process_lock:
