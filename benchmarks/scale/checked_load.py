@@ -40,12 +40,16 @@ class CheckedLoad:
             *options.bench_options, stdout=subprocess.PIPE,
         ))
 
-    def wait_for_offset(self, offset_s: float) -> None:
-        """Returns `offset_s` after the start of the measured window."""
+    def get_start_time(self) -> float:
+        """Returns the Unix time at which the measured window starts, after the preload."""
         ready_path = self.directory / "ready"
         wait_until(lambda: ready_path.exists() or self.process.poll() is not None, "the preload")
         assert ready_path.exists(), "reckon bench exited before its timed phase"
-        time.sleep(max(0, ready_path.stat().st_mtime + WARM_UP_S + offset_s - time.time()))
+        return ready_path.stat().st_mtime + WARM_UP_S
+
+    def wait_for_offset(self, offset_s: float) -> None:
+        """Returns `offset_s` after the start of the measured window."""
+        time.sleep(max(0, self.get_start_time() + offset_s - time.time()))
 
     def wait_and_check(self) -> Report:
         """Waits for the end, checks the history and the logs, and summarizes the window."""
@@ -62,13 +66,17 @@ class CheckedLoad:
             "history": verdict.decode().strip(),
         }
 
+    def list_seconds(self) -> list[Report]:
+        """Returns the report of each second of the window. Requires wait_and_check()."""
+        return list(self.report["series"][WARM_UP_S:])
+
     def list_missed_seconds(self) -> list[int]:
         """Returns the seconds that miss the steady SLO. Requires wait_and_check()."""
-        return [offset for offset, second in enumerate(self.report["series"][WARM_UP_S:])
+        return [offset for offset, second in enumerate(self.list_seconds())
                 if not second["meets_steady_slo"]]
 
     def list_longest_stalls(self, period_s: int = 60) -> list[int]:
         """Returns the longest latency of each period, in ms. Requires wait_and_check()."""
-        stalls = [second["longest_stall_ms"] for second in self.report["series"][WARM_UP_S:]]
+        stalls = [second["longest_stall_ms"] for second in self.list_seconds()]
         return [round(max(stalls[start:start + period_s]))
                 for start in range(0, len(stalls), period_s)]

@@ -14,6 +14,7 @@ from .checked_load import CheckedLoad
 from .flap import set_fault
 from .large_cluster import LargeCluster, start_cluster
 from .options import Options, Report
+from .timeline import Timeline
 
 MAX_PHASE_S = 400
 MAX_POOL_COUNT = 4096
@@ -98,17 +99,19 @@ def measure_growth(options: Options, is_autoscaled: bool, small_object_count: in
         load.wait_for_offset(0)
         stop_event = threading.Event()
         flapping = executor.submit(flap_rack, cluster, stop_event)
-        try:
-            report = grow_cluster(cluster, options, is_autoscaled)
-        finally:
-            stop_event.set()
-        flapping.result()
-        report["settle_s"] = wait_until_moved(cluster)
-        report["fullest_node_before_balance"] = measure_imbalance(cluster)
-        cluster.run_cli("map", "balance", "--timeout=100s")
-        report["balance_s"] = wait_until_moved(cluster)
+        timeline = Timeline(cluster, load)
+        with timeline.record_samples():
+            try:
+                report = grow_cluster(cluster, options, is_autoscaled)
+            finally:
+                stop_event.set()
+            flapping.result()
+            report["settle_s"] = wait_until_moved(cluster)
+            report["fullest_node_before_balance"] = measure_imbalance(cluster)
+            cluster.run_cli("map", "balance", "--timeout=100s")
+            report["balance_s"] = wait_until_moved(cluster)
         load.process.terminate()
-        report |= load.wait_and_check()
+        report |= load.wait_and_check() | timeline.build_report()
         return report | {"fullest_node": measure_imbalance(cluster),
                          "longest_stall_ms_by_minute": load.list_longest_stalls(),
                          "missed_second_count": len(load.list_missed_seconds())}
@@ -136,14 +139,18 @@ def measure_bulk_load(options: Options, size: str) -> Report:
         load = CheckedLoad(cluster, replace(options, object_count=1), "--pool=bulk",
                            "--workload=put", f"--size={size}", has_final_read=False)
         samples: dict[int, Report] = {}
-        for offset_s in range(0, options.duration_s, 5):
-            load.wait_for_offset(offset_s)
-            nodes = cluster.query_json("node", "list")
-            samples[offset_s] = {
-                "pg_count": read_status(cluster)["pgs"]["total"] - options.pg_count,
-                "used_node_count": sum(node["usage"]["object_count"] > 0 for node in nodes),
-            }
-        return load.wait_and_check() | {"samples_by_second": samples}
+        timeline = Timeline(cluster, load)
+        load.wait_for_offset(0)
+        with timeline.record_samples():
+            for offset_s in range(0, options.duration_s, 5):
+                load.wait_for_offset(offset_s)
+                nodes = cluster.query_json("node", "list")
+                samples[offset_s] = {
+                    "pg_count": read_status(cluster)["pgs"]["total"] - options.pg_count,
+                    "used_node_count": sum(node["usage"]["object_count"] > 0 for node in nodes),
+                }
+            load.wait_for_offset(options.duration_s + 1)
+        return load.wait_and_check() | timeline.build_report() | {"samples_by_second": samples}
 
 
 def measure_rack_failure(cluster: LargeCluster, options: Options) -> Report:
