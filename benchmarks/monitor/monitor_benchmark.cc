@@ -79,6 +79,8 @@ void run_monitor(const Setup& setup, Progress& progress, MonitorId id) {
   const ClusterSeed seed{
       ClusterId{1}, options.monitors, {setup.monitor_key, setup.node_key, setup.admin_key}};
   EventLoop loop;
+  // As in run_monitor_daemon().
+  loop.disable_spinning();
   const auto file_system =
       open_posix_file_system(loop, setup.arguments.directory / std::to_string(id.value)).value();
   RECKON_ASSERT(create_monitor_state(*file_system, id, seed));

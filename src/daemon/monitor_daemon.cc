@@ -99,6 +99,7 @@ Result<void> run_monitor_daemon(const DaemonArguments& arguments) {
   const auto runtime = DaemonRuntime::open("monitor", arguments, config->daemon);
   RECKON_RETURN_IF_ERROR(runtime);
   EventLoop& loop = (*runtime)->get_loop();
+  loop.disable_spinning();
   const auto monitor =
       Monitor::start(options, loop, (*runtime)->get_transport(), (*runtime)->get_file_system());
   RECKON_RETURN_IF_ERROR(monitor);

@@ -71,6 +71,8 @@ class EventLoop final : public PollingScheduler {
   bool detect_busy_loop() { return busy_detector_.detect_busy_loop(get_time()); }
   // See SpinPolicy.
   void record_large_frame() { spin_policy_.record_large_frame(); }
+  // For a process that answers in batches, so that an earlier wakeup would speed up no reply.
+  void disable_spinning() { spin_policy_.disable_spinning(); }
   void unwatch_descriptor(int descriptor) override;
   // Watches for EPOLLIN with high priority, so that disk completions precede new requests.
   void watch_descriptor(int descriptor, Callback<> on_readable) override;

@@ -13,7 +13,8 @@ class SpinPolicy {
  public:
   static constexpr Duration kMaxSpinDuration = 250us;
 
-  bool should_spin() const { return score_ > kMinSpinScore; }
+  bool should_spin() const { return is_enabled_ && score_ > kMinSpinScore; }
+  void disable_spinning() { is_enabled_ = false; }
 
   // Call after each wait, whether it polled or slept.
   void record_wait(Duration duration) {
@@ -30,6 +31,7 @@ class SpinPolicy {
   static constexpr int kMinSpinScore = 2 * kPenalty;
   static constexpr int kMaxScore = 4 * kPenalty;
 
+  bool is_enabled_ = true;
   int score_ = 0;
 };
 

@@ -25,6 +25,12 @@ TEST(SpinPolicy, PollsOnlyWhileNearlyEveryPollSucceeds) {
   EXPECT_EQ(count_spins(policy, 10), 0);
 }
 
+TEST(SpinPolicy, NeverPollsOnceDisabled) {
+  SpinPolicy policy;
+  policy.disable_spinning();
+  EXPECT_EQ(count_spins(policy, 100), 0);
+}
+
 TEST(SpinPolicy, DoesNotPollForThePacketsOfLargeFrames) {
   SpinPolicy policy;
   for (int wait = 0; wait < kWaitCount; ++wait) {
