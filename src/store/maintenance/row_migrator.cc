@@ -5,7 +5,8 @@
 namespace reckon {
 namespace {
 
-constexpr size_t kMigratedRowsPerStep = 128;
+// A step then holds the event loop for about 1 ms, which is below kMaxMigrationStepDuration.
+constexpr size_t kMigratedRowsPerStep = 32;
 // The pause after a step is this many times its duration, or equal to it while a caller waits.
 constexpr int kMigrationPauseRatio = 3;
 // A longer step was waiting for the disk.
