@@ -32,7 +32,11 @@ bool has_node_come_in(const ClusterMap& previous_map, const ClusterMap& map) {
 }
 
 uint64_t compute_fingerprint(const ClusterMap& map) {
-  const Bytes settings = encode(map.get_settings());
+  MapSettings significant_settings = map.get_settings();
+  // No store splits before the cursor advances, so a rebuild needs no limit. Each batch of splits
+  // then costs one write instead of two.
+  for (PoolInfo& pool : significant_settings.pools) pool.split_limit = 0;
+  const Bytes settings = encode(significant_settings);
   const Bytes nodes = encode(map.get_shared_topology()->nodes);
   return XXH3_64bits_withSeed(nodes.data(), nodes.size(),
                               XXH3_64bits(settings.data(), settings.size()));

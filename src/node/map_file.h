@@ -7,7 +7,8 @@
 namespace reckon {
 
 // The file "cluster-map", from which a rebuild learns of pools and nodes that no surviving monitor
-// knows. It is replaced when the map's settings or topology change, but not when liveness does.
+// knows. It is replaced when the map's settings or topology change, but not when only liveness
+// or a split limit does.
 //
 // On a full disk the map goes into the preallocated file "cluster-map-spare". If it does not fit,
 // the write is repeated periodically. Any other failure stops the process.

@@ -8,9 +8,29 @@ namespace {
 // A node then receives about six upper children at a time, each half as large as its other pgs.
 constexpr uint32_t kMovingChildrenPerNode = 2;
 constexpr uint32_t kMinSplitWindow = 4;
+// The children of a batch peer at once, mostly over new connections. Beside client traffic, that
+// burst ends before any report shows it.
+constexpr uint32_t kNodesPerPacedParent = 2;
+// Fewer nodes cannot saturate a disk or link that they share, once each has paced its own copies.
+constexpr size_t kMinPacedNodeCount = 32;
 
 bool needs_split(const PoolInfo& pool) {
   return pool.split_depth < pool.target_split_depth && pool.phase == PoolPhase::Active;
+}
+
+// Returns the median time of an append on the nodes that have client traffic, if any has.
+std::optional<Duration> measure_busy_node_latency(const ClusterMap& map,
+                                                  const FailureDetector& detector) {
+  std::vector<Duration> latencies;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const auto* const heartbeat = detector.find_heartbeat(node.id);
+    if (heartbeat == nullptr || !heartbeat->report.cpu.value_or(CpuReport{}).has_traffic) continue;
+    const NodeLatencies& node_latencies = heartbeat->report.latencies;
+    latencies.push_back(node_latencies.estimate_append_latency() +
+                        std::max<Duration>(node_latencies.queue_delay, 0s));
+  }
+  if (latencies.empty()) return std::nullopt;
+  return compute_lower_median(std::move(latencies));
 }
 
 }  // namespace
@@ -23,32 +43,64 @@ PoolSplitter::PoolSplitter(const MonitorContext& context, EditQueue& edits,
 }
 
 Task<void> PoolSplitter::run_splits() {
-  while (true) {
+  for (MonotonicTime sample_time = context_.scheduler.get_time();;) {
     // A store may have split in an epoch that a cold start has lost, so this never waits for the
     // health of a pool.
     co_await finish_batches();
     co_await sleep_for(context_.scheduler, context_.options.split.batch_interval);
-    co_await begin_batches();
+    const MonotonicTime now = context_.scheduler.get_time();
+    update_window(now - std::exchange(sample_time, now));
+    if (window_.can_begin_batch()) co_await begin_batches();
   }
+}
+
+void PoolSplitter::update_window(Duration elapsed) {
+  const ClusterMap& map = *context_.state.get_map();
+  std::erase_if(progress_, [&](const auto& entry) {
+    const PoolInfo* const pool = map.find_pool(entry.first);
+    return pool == nullptr || (!needs_split(*pool) && entry.second.moving_children.empty());
+  });
+  if (progress_.empty() && std::ranges::none_of(map.get_pools(), needs_split)) {
+    window_ = {};
+    return;
+  }
+  SplitWindow::Sample sample{.node_count = map.get_nodes().size()};
+  if (sample.node_count >= kMinPacedNodeCount) {
+    sample.latency = measure_busy_node_latency(map, liveness_.get_detector());
+  }
+  for (auto& [id, progress] : progress_) {
+    sample.moving_child_count += progress.moving_children.size();
+    std::erase_if(progress.moving_children, [&](PgId pg) {
+      const PgRecord* const record = context_.state.get_pg_records().find_record(pg);
+      return record == nullptr ||
+             !is_moving_data(map, pg, *record, context_.state.get_slot_tables().find_table(pg));
+    });
+  }
+  window_.record_sample(sample, elapsed);
 }
 
 Task<void> PoolSplitter::begin_batches() {
   const MapPointer map = context_.state.get_map();
-  std::erase_if(progress_, [&](const auto& entry) {
-    const PoolInfo* const pool = map->find_pool(entry.first);
-    return pool == nullptr || !needs_split(*pool);
-  });
   const size_t pool_count = std::ranges::count_if(map->get_pools(), needs_split);
   if (pool_count == 0 || !check_can_split_pgs(MapEditor(map))) co_return;
-  const uint32_t window = std::max<uint32_t>(
+  uint32_t window = std::max<uint32_t>(
       kMinSplitWindow, kMovingChildrenPerNode * map->get_nodes().size() / pool_count);
+  uint32_t max_batch_size = context_.options.split.max_batch_size;
+  if (const std::optional<uint32_t> limit = window_.get_limit()) {
+    window = std::clamp<uint32_t>(*limit / pool_count, 1, window);
+    max_batch_size = std::clamp<uint32_t>(
+        map->get_nodes().size() / kNodesPerPacedParent / pool_count, 1, max_batch_size);
+  }
   std::vector<PoolInfo> batches;
+  size_t parent_count = 0;
   for (const PoolInfo& pool : map->get_pools()) {
     if (!needs_split(pool) || pool.split_cursor < pool.split_limit) continue;
-    const uint32_t limit = select_split_limit(*map, pool, window);
+    const uint32_t limit = select_split_limit(*map, pool, window, max_batch_size);
     if (limit > pool.split_cursor) batches.emplace_back(pool).split_limit = limit;
+    parent_count += limit - pool.split_cursor;
   }
   if (batches.empty()) co_return;
+  window_.record_batch(parent_count);
   // If an edit fails, the next round repeats it.
   std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
     std::vector<PoolInfo> pools;
@@ -90,14 +142,10 @@ Task<void> PoolSplitter::finish_batches() {
 }
 
 uint32_t PoolSplitter::select_split_limit(const ClusterMap& map, const PoolInfo& pool,
-                                          uint32_t window) {
+                                          uint32_t window, uint32_t max_batch_size) {
   const PgRecordTable& records = context_.state.get_pg_records();
   const SlotTableSet& tables = context_.state.get_slot_tables();
   PoolProgress& progress = progress_[pool.id];
-  std::erase_if(progress.moving_children, [&](PgId pg) {
-    const PgRecord* const record = records.find_record(pg);
-    return record == nullptr || !is_moving_data(map, pg, *record, tables.find_table(pg));
-  });
   progress.obstacle.reset();
   // Every batch costs two epochs, so none begins for a few parents.
   if (progress.moving_children.size() > window / 2) return pool.split_cursor;
@@ -106,8 +154,8 @@ uint32_t PoolSplitter::select_split_limit(const ClusterMap& map, const PoolInfo&
     const auto* const heartbeat = liveness_.get_detector().find_heartbeat(id);
     return heartbeat != nullptr && heartbeat->report.usage.is_full && map.get_liveness(id).is_up;
   };
-  const uint32_t batch_size = std::min<uint32_t>(window - progress.moving_children.size(),
-                                                 context_.options.split.max_batch_size);
+  const uint32_t batch_size =
+      std::min<uint32_t>(window - progress.moving_children.size(), max_batch_size);
   const uint32_t max_limit = std::min(get_completed_pg_count(pool), pool.split_cursor + batch_size);
   for (uint32_t prefix = pool.split_cursor; prefix < max_limit; ++prefix) {
     const PgId pg = PgId::make(pool.id, prefix, pool.split_depth);
@@ -130,6 +178,10 @@ std::vector<std::string> PoolSplitter::describe_progress() const {
     std::string& line =
         lines.emplace_back(fmt::format("pool {:?} is splitting, and has {} of {} pgs", pool.name,
                                        get_pg_count(pool), get_target_pg_count(pool)));
+    if (window_.is_late()) {
+      line += "; that waits while the latency of the nodes is high";
+      continue;
+    }
     const auto progress = progress_.find(pool.id);
     if (progress == progress_.end()) continue;
     if (const std::optional<SplitObstacle> obstacle = progress->second.obstacle) {

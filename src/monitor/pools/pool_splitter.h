@@ -2,6 +2,7 @@
 
 #include "monitor/liveness/liveness_service.h"
 #include "monitor/pools/split_pacing.h"
+#include "monitor/pools/split_window.h"
 #include "monitor/state/activation_confirmer.h"
 
 namespace reckon {
@@ -25,17 +26,21 @@ class PoolSplitter {
   };
 
   Task<void> run_splits();
+  // Removes the children whose data has moved, and gives `window_` a sample.
+  void update_window(Duration elapsed);
   Task<void> begin_batches();
   // Advances each cursor that is below its limit.
   Task<void> finish_batches();
   // Returns the next value of `pool.split_limit`. At most `window` children move data at a time.
-  uint32_t select_split_limit(const ClusterMap& map, const PoolInfo& pool, uint32_t window);
+  uint32_t select_split_limit(const ClusterMap& map, const PoolInfo& pool, uint32_t window,
+                              uint32_t max_batch_size);
 
   const MonitorContext& context_;
   EditQueue& edits_;
   ActivationConfirmer confirmer_;
   const LivenessService& liveness_;
   std::map<PoolId, PoolProgress> progress_;
+  SplitWindow window_;
   TaskScope tasks_;
 };
 

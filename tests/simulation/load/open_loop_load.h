@@ -36,6 +36,8 @@ class OpenLoopLoad {
 
   // Writes `key_count` objects. All later operations use these keys and this size.
   void preload_objects(uint64_t key_count, size_t object_size);
+  // Later operations draw from `key_count` keys, which need not exist.
+  void set_key_count(uint64_t key_count) { key_count_ = key_count; }
   // As in the workload `video`, later reads and a fifth of the writes draw their keys from a Zipf
   // distribution. `exponent` is below 1.
   void set_zipf_exponent(double exponent) { zipf_exponent_ = exponent; }

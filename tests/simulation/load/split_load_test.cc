@@ -1,4 +1,5 @@
-// The latency of a split, beside that of a planned change of members. See journal/pg-split.md.
+// The latency of a split, beside that of a planned change of members, and of the splits that a bulk
+// load causes. See journal/pg-split.md and journal/autoscaling.md.
 
 #include <gtest/gtest.h>
 
@@ -6,6 +7,7 @@
 
 #include "map/pg_layout.h"
 #include "simulation/load/open_loop_load.h"
+#include "simulation/load/shared_disk.h"
 
 namespace reckon::simulation {
 namespace {
@@ -70,6 +72,59 @@ TEST_F(SplitLoad, DoublingKeepsTheSteadySlo) {
     return get_pg_count(*cluster.get_latest_map()->find_pool(split.pool)) == 2 * kPgCount;
   };
   EXPECT_TRUE(measure_change(split, has_doubled).meets_steady_slo());
+}
+
+// A new autoscaled pool on 600 nodes with 5,000 puts a second, scaled down to 40 nodes.
+class BulkLoad : public testing::Test {
+ protected:
+  static constexpr uint32_t kNodeCount = 40;
+  static constexpr double kRate = 5000.0 * kNodeCount / 600;
+  static constexpr Duration kDuration = 30s;
+
+  BulkLoad() {
+    cluster.start();
+    EXPECT_TRUE(measure_convergence_time(cluster, 1min));
+    load.emplace(cluster, /*client_count=*/4, /*write_fraction=*/1);
+    load->preload_objects(/*key_count=*/1, /*object_size=*/16 * kKiB);
+    load->set_key_count(1'000'000'000);
+  }
+
+  LoadSummary run_load() {
+    load->run_at_rate(kRate, kDuration);
+    load->finish_operations();
+    const LoadSummary summary = load->summarize_interval(0s, kDuration);
+    std::cout << summary << " pg_count=" << count_pgs() << '\n';
+    return summary;
+  }
+
+  uint32_t count_pgs() { return get_pg_count(*cluster.get_latest_map()->find_pool(PoolId{1})); }
+
+  SimulatedCluster cluster{1,
+                           {.node_count = kNodeCount,
+                            .rack_count = 10,
+                            .pool = {.name = "default", .pg_count = 2, .is_autoscaled = true},
+                            .is_damping_enabled = false,
+                            .network = {.min_latency = 50us, .max_latency = 300us},
+                            .store = kLoadStoreOptions}};
+  std::optional<OpenLoopLoad> load;
+};
+
+// The puts alone keep the disk two thirds busy.
+TEST_F(BulkLoad, OnASharedDiskSplitsThePoolAndFailsNoPut) {
+  share_disk_bandwidth(cluster, kNodeCount * 1e6, /*sync_duration=*/6000us / kNodeCount);
+  const LoadSummary summary = run_load();
+  EXPECT_EQ(summary.failure_count, 0);
+  EXPECT_GT(count_pgs(), 4);
+}
+
+TEST_F(BulkLoad, OnSeparateDisksReachesEveryNodeWithinTheFlapSlo) {
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    node.get_disk().get_options().write_bytes_per_second = 20 * kMiB;
+  }
+  EXPECT_TRUE(run_load().meets_flap_slo());
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    EXPECT_GT(node.get_store()->get_usage().object_count, 0) << node.get_id().value;
+  }
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "simulation/runtime/simulated_inode.h"
 
@@ -19,6 +20,8 @@ struct SimulatedDiskOptions {
   Duration max_latency = 1ms;
   // If set, returns how long a durable write waits for a shared device before that latency.
   std::function<Duration()> enqueue_sync;
+  // The same for a device that takes time for each byte. The syncs of background work use it too.
+  std::function<Duration(uint64_t size_bytes)> enqueue_transfer;
   // If set, a durable write also waits for its size divided by this.
   std::optional<uint64_t> write_bytes_per_second;
   uint64_t capacity_bytes = 64 * kGiB;
@@ -42,6 +45,12 @@ class SimulatedDisk {
 
   SimulatedDiskOptions& get_options() { return options_; }
   Duration draw_latency();
+  // Passes a blocking sync to `enqueue_transfer`. take_blocking_delay() returns the sum of the
+  // delays since its last call.
+  void record_blocking_sync(uint64_t size_bytes) {
+    if (options_.enqueue_transfer) blocking_delay_ += options_.enqueue_transfer(size_bytes);
+  }
+  Duration take_blocking_delay() { return std::exchange(blocking_delay_, {}); }
   double draw_loss_probability();
   uint64_t get_used_bytes() const;
   DiskSpace get_space() const;
@@ -80,6 +89,7 @@ class SimulatedDisk {
 
   SeededRandom& random_;
   SimulatedDiskOptions options_;
+  Duration blocking_delay_{};
   Directory directory_;
   Directory durable_directory_;
   std::vector<DirectoryChange> unsynced_changes_;

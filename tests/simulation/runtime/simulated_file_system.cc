@@ -32,7 +32,10 @@ class SimulatedFileSystem::OpenFile final : public File,
     return {};
   }
 
-  Result<void> sync() override { return sync_range(0, inode_->get_contents().size()); }
+  Result<void> sync() override {
+    disk_.record_blocking_sync(File::kSectorSize);
+    return sync_range(0, inode_->get_contents().size());
+  }
 
   Result<void> evict_cached_pages() override {
     inode_->evict_clean_sectors();
@@ -60,8 +63,12 @@ class SimulatedFileSystem::OpenFile final : public File,
   void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
     const auto& enqueue_sync = disk_.get_options().enqueue_sync;
     const std::optional<uint64_t> rate = disk_.get_options().write_bytes_per_second;
-    if (!enqueue_sync && !rate) return start_durable_write(offset, data, std::move(on_done));
+    const auto& enqueue_transfer = disk_.get_options().enqueue_transfer;
+    if (!enqueue_sync && !enqueue_transfer && !rate) {
+      return start_durable_write(offset, data, std::move(on_done));
+    }
     Duration delay = enqueue_sync ? enqueue_sync() : 0s;
+    if (enqueue_transfer) delay += enqueue_transfer(data.size());
     if (rate) delay += Duration(1s) * data.size() / *rate;
     process_.start_timer(delay, [file = shared_from_this(), offset, data = std::move(data),
                                  on_done = std::move(on_done)]() mutable {
@@ -141,6 +148,7 @@ Result<void> SimulatedFileSystem::rename_file(const std::string& old_name,
 
 Result<void> SimulatedFileSystem::sync_directory() {
   RECKON_RETURN_IF_ERROR(process_.begin_disk_operation());
+  disk_.record_blocking_sync(File::kSectorSize);
   disk_.sync_directory();
   return {};
 }

@@ -38,7 +38,17 @@ void SimulatedProcess::cancel_timer(TimerId id) {
 }
 
 void SimulatedProcess::run_in_background(Callback<> work, Callback<> on_done) {
-  const Duration latency = machine_.get_disk().draw_latency();
+  SimulatedDisk& disk = machine_.get_disk();
+  const Duration latency = disk.draw_latency();
+  if (disk.get_options().enqueue_transfer) {
+    start_timer(latency,
+                [this, &disk, work = std::move(work), on_done = std::move(on_done)]() mutable {
+                  disk.take_blocking_delay();
+                  work();
+                  start_timer(disk.take_blocking_delay(), std::move(on_done));
+                });
+    return;
+  }
   start_timer(events_.get_random().draw_duration(0s, latency), std::move(work));
   start_timer(latency, std::move(on_done));
 }

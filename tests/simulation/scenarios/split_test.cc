@@ -54,6 +54,32 @@ class Split : public SplitScenario<Scenario> {
   }
 };
 
+TEST_F(Split, NodeSavesItsMapForTheCursorButNotForTheLimit) {
+  request_split(1);
+  cluster.run_for(1s);
+  const uint64_t save_count = count_events("node_map_saved");
+  split_pool();
+  cluster.run_for(1s);
+  // The other write is for the target.
+  EXPECT_EQ(count_events("node_map_saved") - save_count, 2 * cluster.get_nodes().size());
+}
+
+// In a pool with fewer pgs than nodes, most members are no primary.
+TEST_F(Split, MemberThatOnlyReceivesAppendsPacesItsCopies) {
+  const auto is_paced = [](const SimulatedNode& node) {
+    RecoveryThrottle& throttle = get_pg_host(node).get_context().recovery_throttle;
+    const RecoveryThrottle::Permit permit(throttle, /*copy_count=*/3);
+    return throttle.get_max_page_bytes() < SIZE_MAX;
+  };
+  EXPECT_FALSE(is_paced(b));
+  put_value(a, "key", "value");
+  cluster.run_for(1s);
+  EXPECT_TRUE(is_paced(b));
+  EXPECT_FALSE(is_paced(d));
+  cluster.run_for(5s);
+  EXPECT_FALSE(is_paced(b));
+}
+
 TEST_F(Split, KeepsVersionsThroughSeveralDoublings) {
   put_both_values("1");
   const Sequence version = get_stored_version(a, upper_key);
@@ -418,6 +444,7 @@ TEST_F(LostSplit, SplitStoreKeepsTheChildrenAndRefusesBothGenerations) {
   cluster.run_for(15s);
   ASSERT_EQ(count_pgs(a.get_map()), 1);
   EXPECT_EQ(a.get_store()->list_pgs(), (std::vector{lower, upper}));
+  EXPECT_EQ(get_pg_host(a).count_assigned_pgs(), 0);
   EXPECT_EQ(send_seal(b, pg, parent_record), "unavailable");
   EXPECT_EQ(send_seal(b, lower, parent_record), "unavailable");
   EXPECT_NE(run_mutation(a, make_put(lower_key, "2")), "applied");

@@ -17,7 +17,7 @@ class Splitter : public MonitorFixture {
   static constexpr PgId kLowerChild = kPg.get_lower_child();
   static constexpr PgId kUpperChild = kPg.get_upper_child();
 
-  Splitter() : MonitorFixture(12) {}
+  explicit Splitter(uint32_t node_count = 12) : MonitorFixture(node_count) {}
 
   Result<PoolInfo> set_pg_count(uint32_t pg_count) {
     return call_leader(UpdatePoolRequest{.pool = kPg.pool, .pg_count = pg_count});
@@ -171,6 +171,34 @@ TEST_F(Splitter, SplitsAChildOnlyOnceItsDataHasMoved) {
                         .member_ranges = std::vector<RangeSet>(3)},
       Role::Node));
   wait_for_pg_count(4);
+}
+
+class PacedSplitter : public Splitter {
+ protected:
+  PacedSplitter() : Splitter(32) {}
+
+  void report_write_latency(Duration latency, bool has_traffic = true) {
+    for (FakeNode* const node : nodes_) {
+      node->report.latencies.write_latency = latency;
+      node->report.cpu = CpuReport{.has_traffic = has_traffic};
+    }
+    simulation_.run_for(500ms);
+  }
+};
+
+TEST_F(PacedSplitter, WaitsWhileNodesWithClientTrafficAreSlowerThanBefore) {
+  report_write_latency(1ms);
+  ASSERT_TRUE(set_pg_count(1024));
+  wait_for_pg_count(2);
+  report_write_latency(80ms);
+  const uint32_t pg_count = get_pg_count(get_pool());
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_pg_count(get_pool()), pg_count);
+  EXPECT_THAT(list_warnings(), Contains(HasSubstr("the latency of the nodes is high")));
+
+  report_write_latency(80ms, /*has_traffic=*/false);
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_pg_count(get_pool()), 1024);
 }
 
 // Such a scan decides whether a drained node may be removed.
