@@ -85,6 +85,26 @@ void track_rack_flap(benchmark::State& state) {
   }
 }
 
+// The first failure of another rack among 600 nodes, by the count of pools with one pg. Each
+// iteration has its own map and tracker, so that they are not in the cache, as on a busy node.
+void track_rack_failure_beside_pools(benchmark::State& state) {
+  MapEditor editor(make_synthetic_map({}).value());
+  for (int64_t index = 0; index < state.range(); ++index) {
+    RECKON_ASSERT(editor.create_pool({.name = fmt::format("bucket{}", index), .pg_count = 1}));
+  }
+  const MapUpdate update = encode_full_map(*editor.build_map());
+  std::vector<std::pair<AssignmentTracker, MapPointer>> nodes;
+  for (int64_t index = 0; index < state.max_iterations; ++index) {
+    const MapPointer map = apply_map_update(nullptr, update).value();
+    nodes.emplace_back(NodeId{0}, map).first.advance_map(map);
+  }
+  const MapDelta delta = make_flap_delta(nodes.front().second, "rack1");
+  for (auto node = nodes.begin(); [[maybe_unused]] auto iteration : state) {
+    benchmark::DoNotOptimize(node->first.advance_map(apply_delta(node->second, delta).value()));
+    ++node;
+  }
+}
+
 void add_node_counts(benchmark::internal::Benchmark* benchmark) {
   for (const int node_count : {100, 300, 600, 1000, 10'000}) benchmark->Arg(node_count);
 }
@@ -96,6 +116,7 @@ BENCHMARK(make_client_update)->Apply(add_node_counts);
 BENCHMARK(add_node)->Apply(add_node_counts);
 BENCHMARK(track_first_map)->Apply(add_node_counts);
 BENCHMARK(track_rack_flap)->Apply(add_node_counts);
+BENCHMARK(track_rack_failure_beside_pools)->Arg(0)->Arg(4095)->Iterations(64);
 
 }  // namespace
 }  // namespace reckon

@@ -15,6 +15,7 @@ from .flap import set_fault
 from .large_cluster import LargeCluster, start_cluster
 from .options import Options, Report
 from .timeline import Timeline
+from .usage import UsageMeter
 
 MAX_PHASE_S = 400
 MAX_POOL_COUNT = 4096
@@ -157,11 +158,15 @@ def measure_rack_failure(cluster: LargeCluster, options: Options) -> Report:
     load = CheckedLoad(cluster, options)
     load.wait_for_offset(0)
     set_fault(cluster, "kill", cluster.faulty_rack, True)
+    meter = UsageMeter(cluster)
+    load.wait_for_offset(options.duration_s)
+    usage = meter.get_report()
     report = load.wait_and_check()
     set_fault(cluster, "kill", cluster.faulty_rack, False)
     wait_until_moved(cluster)
     return {field: report[field] for field in ("read", "write", "error_count")} | {
-        "missed_seconds": load.list_missed_seconds()}
+        "missed_seconds": load.list_missed_seconds(),
+        "node_cpu_percent": usage["node_cpu_percent"]}
 
 
 def measure_many_pools(options: Options) -> Report:

@@ -109,14 +109,14 @@ Task<void> ChunkCollector::scan_chunks_periodically() {
              activation_count == host_.count_primary_activations());
     activation_count = host_.count_primary_activations();
 
-    const MapPointer map = context_.map;
-    for (const PoolInfo& pool : map->get_pools()) {
-      const std::vector<uint64_t> key_hashes = co_await find_unbalanced_objects(host_, pool.id);
+    // Each scan opens a cursor, and a node of a large cluster has no pg of most pools.
+    for (const PoolId pool : host_.list_pools()) {
+      const std::vector<uint64_t> key_hashes = co_await find_unbalanced_objects(host_, pool);
       for (const uint64_t key_hash : key_hashes) {
         while (candidates_.size() >= kMaxQueueLength / 2) {
           co_await sleep_for(scheduler, context_.options.upload_scan_step_delay);
         }
-        add_candidate(pool.id, key_hash, /*examines_parts=*/true);
+        add_candidate(pool, key_hash, /*examines_parts=*/true);
       }
     }
   }
@@ -126,8 +126,7 @@ Task<void> ChunkCollector::scan_markers_periodically(KeySpace space) {
   while (true) {
     co_await sleep_for(context_.scheduler,
                        apply_jitter(context_.scheduler, context_.options.upload_scan_interval));
-    const MapPointer map = context_.map;
-    for (const PoolInfo& pool : map->get_pools()) co_await scan_markers(pool.id, space);
+    for (const PoolId pool : host_.list_pools()) co_await scan_markers(pool, space);
   }
 }
 

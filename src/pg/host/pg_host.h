@@ -62,6 +62,7 @@ class PgHost {
   size_t count_peering_pgs() const { return pgs_.get_roles().peering_pgs.size(); }
   // Returns the number of pgs whose replica set contains this node.
   size_t count_assigned_pgs() const { return pgs_.get_roles().member_count; }
+  std::vector<PoolId> list_pools() const { return pgs_.list_pools(); }
   uint64_t count_primary_activations() const { return pgs_.get_roles().primary_activation_count; }
   bool is_primary(PgId id) const;
   // Returns how long a request from `start_time` has waited for the activation that serves it.

@@ -48,6 +48,14 @@ std::vector<PgId> PgTable::list_pgs_from(PgId first_id, size_t max_count) const 
   return ids;
 }
 
+std::vector<PoolId> PgTable::list_pools() const {
+  std::vector<PoolId> pools;
+  for (auto id = ids_.begin(); id != ids_.end(); id = ids_.upper_bound({id->pool, UINT32_MAX})) {
+    if (context_.map->find_pool(id->pool) != nullptr) pools.push_back(id->pool);
+  }
+  return pools;
+}
+
 bool PgTable::resume_pgs(size_t max_count) {
   std::deque<PgId>& ids = roles_.suspended_pgs;
   for (size_t count = 0; count < max_count && !ids.empty(); ++count) {

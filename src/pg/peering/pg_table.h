@@ -23,6 +23,8 @@ class PgTable {
   std::vector<PgId> list_pool_pgs(PoolId pool) const {
     return {ids_.lower_bound({pool, 0}), ids_.upper_bound({pool, UINT32_MAX})};
   }
+  // Returns the pools of the map that have a pg here, sorted.
+  std::vector<PoolId> list_pools() const;
   const PgRoles& get_roles() const { return roles_; }
   // Resumes at most `max_count` suspended pgs, and returns whether none is left.
   bool resume_pgs(size_t max_count);
