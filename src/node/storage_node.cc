@@ -121,13 +121,8 @@ HeartbeatRequest StorageNode::build_heartbeat() {
                     .has_quarantine = options_.has_quarantine};
   if (pg_host_) {
     const ClientStatistics& statistics = clients_.get_statistics();
-    const uint64_t entry_count = pg_host_->get_context().received_entry_count;
-    // Clients wait for a member's appends although they may send it no request.
-    if (std::exchange(reported_entry_count_, entry_count) != entry_count) {
-      pg_host_->get_context().recovery_throttle.record_traffic(scheduler_.get_time());
-    }
-    const uint64_t traffic_count =
-        statistics.reads.data_bytes + statistics.mutations.data_bytes + entry_count;
+    const uint64_t traffic_count = statistics.reads.data_bytes + statistics.mutations.data_bytes +
+                                   pg_host_->get_context().received_entry_count;
     report.cpu =
         stall_meter_.build_report(traffic_count, get_map()->get_liveness(options_.node_id).is_slow);
     report.peering_pgs = pg_host_->list_peering_pgs();

@@ -120,8 +120,6 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   MapFile map_file_{scheduler_, file_system_};
   StoreReporter store_reporter_{options_, scheduler_, messenger_, store_, witness_, map_file_};
   SelfTest self_test_;
-  // PgContext::received_entry_count at the last heartbeat.
-  uint64_t reported_entry_count_ = 0;
   StallMeter stall_meter_{scheduler_};
   MonitorClient monitors_;
   MapFollower maps_;

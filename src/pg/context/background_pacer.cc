@@ -51,7 +51,9 @@ void BackgroundPacer::Samples::update_baseline(Duration latency) {
 }
 
 void BackgroundPacer::record_latency(SampleKind kind, Duration latency, MonotonicTime now) {
-  if (kind == SampleKind::Read || kind == SampleKind::Write) record_traffic(now);
+  if (kind == SampleKind::Read || kind == SampleKind::Write) {
+    traffic_end_time_ = now + kTrafficLifetime;
+  }
   Samples& samples = samples_[static_cast<size_t>(kind)];
   const bool is_idle = now >= work_end_time_;
   if (is_idle) window_ = kInitialWindow;
@@ -67,10 +69,6 @@ void BackgroundPacer::record_latency(SampleKind kind, Duration latency, Monotoni
   samples.late_count += delay > policy.allowed_delays[static_cast<size_t>(kind)] &&
                         delay > samples.baseline * policy.allowed_baseline_share;
   if (now >= interval_end_time_) adjust_window(now);
-}
-
-void BackgroundPacer::record_traffic(MonotonicTime now) {
-  traffic_end_time_ = now + kTrafficLifetime;
 }
 
 void BackgroundPacer::record_step(uint64_t size_bytes, Duration duration, MonotonicTime now) {

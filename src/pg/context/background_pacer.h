@@ -24,13 +24,11 @@ class BackgroundPacer {
 
   // Records an exchange that has succeeded at `now`.
   void record_latency(SampleKind kind, Duration latency, MonotonicTime now);
-  // Records client traffic that gives no sample, such as the appends of a primary.
-  void record_traffic(MonotonicTime now);
   void record_step(uint64_t size_bytes, Duration duration, MonotonicTime now);
   // Call it whenever the most urgent work that is running or waiting changes.
   void set_work(WorkKind kind, MonotonicTime now);
 
-  // Returns kMaxWindow if the node has had no recent client traffic.
+  // Returns kMaxWindow if the node has had no recent client request.
   double get_window(MonotonicTime now) const {
     return now < traffic_end_time_ ? window_ : kMaxWindow;
   }

@@ -43,7 +43,6 @@ class RecoveryThrottle {
   void record_latency(BackgroundPacer::SampleKind kind, Duration latency, MonotonicTime now) {
     pacer_.record_latency(kind, latency, now);
   }
-  void record_traffic(MonotonicTime now) { pacer_.record_traffic(now); }
 
   // Returns the size of a page that leaves each other permit its share of the pacer's window.
   // Requires that one is granted.

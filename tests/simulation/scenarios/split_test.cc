@@ -64,22 +64,6 @@ TEST_F(Split, NodeSavesItsMapForTheCursorButNotForTheLimit) {
   EXPECT_EQ(count_events("node_map_saved") - save_count, 2 * cluster.get_nodes().size());
 }
 
-// In a pool with fewer pgs than nodes, most members are no primary.
-TEST_F(Split, MemberThatOnlyReceivesAppendsPacesItsCopies) {
-  const auto is_paced = [](const SimulatedNode& node) {
-    RecoveryThrottle& throttle = get_pg_host(node).get_context().recovery_throttle;
-    const RecoveryThrottle::Permit permit(throttle, /*copy_count=*/3);
-    return throttle.get_max_page_bytes() < SIZE_MAX;
-  };
-  EXPECT_FALSE(is_paced(b));
-  put_value(a, "key", "value");
-  cluster.run_for(1s);
-  EXPECT_TRUE(is_paced(b));
-  EXPECT_FALSE(is_paced(d));
-  cluster.run_for(5s);
-  EXPECT_FALSE(is_paced(b));
-}
-
 TEST_F(Split, KeepsVersionsThroughSeveralDoublings) {
   put_both_values("1");
   const Sequence version = get_stored_version(a, upper_key);
