@@ -25,6 +25,8 @@ void SplitWindow::record_sample(const Sample& sample, Duration elapsed) {
     *this = {};
     return;
   }
+  // The leader may have waited for a commit for any time, in which it observed nothing.
+  elapsed = std::min(elapsed, kBatchPause);
   const auto compute_factor = [&](Duration doubling_time) {
     return std::exp2(1.0 * elapsed / doubling_time);
   };

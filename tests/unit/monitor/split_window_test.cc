@@ -65,6 +65,14 @@ TEST_F(SplitWindowTest, OpensAgainIfTheLatencyHasAnotherCause) {
   EXPECT_EQ(window_.get_limit(), kInitialLimit);
 }
 
+TEST_F(SplitWindowTest, CountsALongGapBetweenSamplesAsAShortOne) {
+  window_.record_sample({kNodeCount, 5ms, kInitialLimit}, 1h);
+  EXPECT_LT(window_.get_limit(), 2 * kInitialLimit);
+  window_.record_sample({kNodeCount, 5ms, 0}, 1h);
+  record_samples(5ms, 0, kInterval);
+  EXPECT_TRUE(window_.can_begin_batch());
+}
+
 TEST_F(SplitWindowTest, AcceptsTheLatencyOfSlowDisksFromTheStart) {
   window_ = {};
   record_samples(100ms, 0, kInterval);
