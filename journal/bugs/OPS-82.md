@@ -12,4 +12,7 @@
 **Fix.** The comparing replica reads the slot table, and lists the former holders too. The survey prefers the member with the highest watermark.
 If every surviving member has lost that watermark during a collection, the command still refuses.
 
-**Tests.** `BlockedChild.*` and `ShardRetirement.PartlyCollected*`.
+A review found two gaps in that fix. The restart of a former holder during the survey did not fail the command.
+And a member whose index rebuild had lost rows won by its watermark, which hid those locators; its claims must now reach the watermark.
+
+**Tests.** `BlockedChild.*`, `SlotsWithoutPrimary.*` and `ShardRetirement.PartlyCollected*`.

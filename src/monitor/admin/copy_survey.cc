@@ -25,10 +25,12 @@ bool has_intact_log(const PgRecord& record, const ReplicaSummary& replica) {
 
 void record_locators(CopySurvey& survey, Member holder, const ReplicaSummary& replica) {
   const Activation& activation = survey.records.at(replica.pg).writable;
+  // The rebuild of an index removes the claims of lost rows, also after `start_after`.
+  const Sequence history_end = std::max(activation.start_after, replica.pending.after);
   const SurveyedLocators locators{replica.locator_digest,
                                   activation.find_member(holder.store_id) != nullptr &&
                                       replica.has_whole_log(activation.id) &&
-                                      replica.claims.get_prefix_end() >= activation.start_after,
+                                      replica.claims.get_prefix_end() >= history_end,
                                   replica.pending.after};
   // A member with a lower watermark may still have a locator whose shards are partly collected.
   const auto get_rank = [](const SurveyedLocators& entry) {

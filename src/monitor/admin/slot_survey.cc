@@ -172,9 +172,14 @@ Task<void> survey_slots(const MonitorContext& context, CopySurvey& survey) {
   for (const SlotTable& table : std::views::values(survey.slot_tables)) {
     if (++visited_count % kSlotSurveyPageSize == 0) co_await sleep_for(context.scheduler, 1us);
     for (const Slot& slot : table.slots) {
-      const auto [node_id, store_id] = slot.holders.front();
-      if (!is_store_up(map, node_id, store_id)) continue;
-      (slot.is_complete ? survey.asked_nodes : survey.unverified_nodes).insert(node_id);
+      for (const SlotHolder& holder : slot.holders) {
+        if (!is_store_up(map, holder.node_id, holder.store_id)) continue;
+        if (slot.is_complete) {
+          survey.asked_nodes.insert(holder.node_id);
+        } else if (holder == slot.holders.front()) {
+          survey.unverified_nodes.insert(holder.node_id);
+        }
+      }
     }
   }
 }

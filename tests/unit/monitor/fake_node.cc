@@ -27,6 +27,7 @@ FakeNode::FakeNode(SimulatedProcess& process, RegisterNodeRequest registration,
         for (const PgId pg : request.pgs) {
           reply.replicas.push_back({pg, {Epoch{UINT64_MAX}}});
           reply.replicas.back().intact_claims.add({0, UINT32_MAX});
+          if (replica_summary) reply.replicas.back() = *replica_summary;
         }
         responder.send_reply(reply);
       });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "map/map_history.h"
+#include "protocol/rebuild.h"
 #include "rpc/leader_connection.h"
 #include "simulation/runtime/simulation.h"
 
@@ -24,6 +25,8 @@ class FakeNode {
   ClusterTime cluster_time;
   // If false, the node persists no commit stamp.
   bool is_witness = true;
+  // If set, replaces the summary of every replica.
+  std::optional<ReplicaSummary> replica_summary;
   // If set, the node never changes monitors.
   std::optional<size_t> fixed_monitor_index;
 

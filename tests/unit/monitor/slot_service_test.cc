@@ -1,4 +1,6 @@
 #include "map/slot_placer.h"
+#include "protocol/replica_messages.h"
+#include "protocol/shard_repair_messages.h"
 #include "protocol/slot_messages.h"
 #include "unit/monitor/monitor_fixture.h"
 
@@ -304,6 +306,80 @@ TEST_F(Slots, StopNeedsASpareSlotThatThePrimaryHasFoundIntact) {
 
   survey.intact_slots.erase((index + 3) % 6);
   EXPECT_EQ(preview_stop().get_count(PgState::Blocked), 1);
+}
+
+// No primary answers the survey, so the leader compares the holders with the members' locators.
+class SlotsWithoutPrimary : public Slots {
+ protected:
+  static constexpr VersionDigest kLocator{1, 1};
+
+  // Makes each running node answer with a replica that has one locator, and with `shard_digests`.
+  void answer_summaries() {
+    for (NodeId id; id.value < node_machines_.size(); ++id.value) {
+      if (!get_machine(id).is_running()) continue;
+      const StoreId store_id = get_map()->find_node(id)->store_id;
+      get_node(id).replica_summary = make_replica(/*committed=*/2, {0, 2}, kLocator);
+      Messenger& messenger = get_machine(id).get_process().get_messenger();
+      messenger.register_handler<SummarizeShardSetsRequest>(
+          {Role::Monitor}, [this, id, store_id](const auto& request, const auto& responder) {
+            responder.send_reply({{request.sets.front(), {store_id, shard_digests[id]}}});
+          });
+    }
+  }
+
+  ReplicaSummary make_replica(Sequence committed, SequenceRange claims, VersionDigest locators) {
+    return {.pg = kPg,
+            .activation = get_activation(),
+            .pending = {committed, committed},
+            .claims = {{claims}},
+            .intact_claims = {{claims}},
+            .locator_digest = locators};
+  }
+
+  const SlotTable table = enable_coding();
+  const std::vector<SlotIndex> outer_slots = list_slots_without_member(table);
+  const NodeId failed_node = get_holder(table, outer_slots.at(0));
+  std::map<NodeId, VersionDigest> shard_digests;
+};
+
+// OPS-82. The rebuild of an index removes the claims of the rows that it has lost.
+TEST_F(SlotsWithoutPrimary, HigherWatermarkHidesNoLocatorThatItsMemberHasLost) {
+  const NodeId member = activate_pg().back();
+  kill_nodes_until_down({failed_node});
+  answer_summaries();
+  get_node(member).replica_summary = make_replica(/*committed=*/3, {1, 3}, /*locators=*/{});
+  EXPECT_THAT(change_node(NodeAction::DeclareLost, failed_node), fails_with(ErrorCode::Unsafe));
+
+  for (SlotIndex slot = 0; slot < 6; ++slot) shard_digests[get_holder(table, slot)] = kLocator;
+  EXPECT_TRUE(change_node(NodeAction::DeclareLost, failed_node));
+}
+
+// OPS-82. It may have returned with an empty disk.
+TEST_F(SlotsWithoutPrimary, RestartOfAFormerHolderInvalidatesTheSurvey) {
+  const NodeId former_holder = get_holder(table, outer_slots.at(1));
+  ASSERT_TRUE(change_node(NodeAction::Drain, former_holder));
+  ASSERT_EQ(wait_for_version(2).slots[outer_slots[1]].holders.size(), 2);
+  const std::vector<NodeId> members = activate_pg();
+  kill_nodes_until_down({failed_node});
+  for (SlotIndex slot = 0; slot < 6; ++slot) shard_digests[get_holder(table, slot)] = kLocator;
+  answer_summaries();
+  std::optional<Responder<CompareShardSetsRequest::Reply>> comparison;
+  for (const NodeId id : members) {
+    get_machine(id).get_process().get_messenger().register_handler<CompareShardSetsRequest>(
+        {Role::Monitor},
+        [&](const auto& /*request*/, auto responder) { comparison.emplace(std::move(responder)); });
+  }
+
+  TaskScope tasks;
+  const auto reply = start_task(
+      tasks, connections_.at(Role::Admin)
+                 ->call_leader(ChangeNodesRequest{NodeAction::DeclareLost, {failed_node}}, {}));
+  wait_until([&] { return comparison.has_value(); });
+  restart_node(former_holder);
+  comparison.value().send_reply({0, 1, 2, 3, 4, 5});
+  const auto result = simulation_.wait_for(reply);
+  ASSERT_THAT(result, fails_with(ErrorCode::Unsafe));
+  EXPECT_THAT(result.error().message, HasSubstr("restarted"));
 }
 
 TEST_F(Slots, RelabelledHostsAreReportedUntilTheirSlotsHaveMoved) {
