@@ -34,7 +34,7 @@ The first five are prototypes at 15 million objects on a busy guest, each beside
 - **It is saved in rows of the index.** Files of its own would need their own atomicity with the checkpoint, space
   accounting, damage handling and quarantine. The rows make the index about a third larger (1,540 against 2,090 MiB at 26 million objects).
   Without them, a scan fills the table in 1.5 to 2 us per object.
-- **Linear probing that grows by a quarter.** By arithmetic, `absl::flat_hash_set` would take 15 to 33 bytes for an entry of 12. Its order
+- **Linear probing that grows by a ninth,** at first by a quarter. By arithmetic, `absl::flat_hash_set` would take 15 to 33 bytes for an entry of 12. Its order
   also depends on addresses, which would make saved rows differ between two runs of a simulation. One partition is rehashed at a time.
 - **A record's header replaces its row only above 2 million objects.** Below that, the block cache has the row.
 
@@ -57,6 +57,28 @@ rows in memory, and listings and large objects still read the index.
 - Inserting an entry was a cache miss, and 2% of a saturated put. A prefetch before the row's lookup leaves about 1.3%.
 - At 47 million objects, the load ran at 40,200 puts a second against 44,200 for 405c2df, side by side on one disk. The restart misses its goal of 3 s, and one of
   three runs the required 5 s. The resident size grows by 32 bytes for each object after a restart, and by 26 under load, both with the filling of the block cache.
+
+## The restart and the memory again
+
+Commit a4c74e7f took 32.1 bytes for each object, and one of its restarts 5.2 s. These measurements used one node of 47 million objects on a heavily loaded Zen 5 guest,
+with the index on the disk and the segments on tmpfs. Only comparisons within a row hold.
+
+A profile of a cold restart of 2.7 s has 0.4 s for opening RocksDB's files, 0.5 for the request rows, 0.9 for the parallel lookups of replay, 0.4 for applying it, and the rest for starting and peering.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Threads load the request rows of all pgs into the block cache | Until the store is open, s; the same log, alternately | 3.05, 3.46, 2.96, 3.41, 3.86 | 2.61, 3.14, 2.78, 3.24, 3.53 |
+| A partition grows to 72% load instead of 64% | Resident MiB when the table is loaded | 1,590, 1,595, 1,615 | 1,571, 1,558, 1,579 |
+| Both | `density measure`: restart, s | 3.85, 3.52, 4.21 | 2.93, 3.08, 3.78 |
+| | Resident MiB when the table is loaded | 1,655, 1,600, 1,595 | 1,584, 1,608, 1,559 |
+| | The same at 1.5 million | 339, 348, 341 | 391, 382, 371 |
+| | Resident MiB 20 s after a start | 1,498, 1,499, 1,499 | 1,423, 1,423, 1,424 |
+| | The same at 1.5 million | 266, 267, 259 | 261, 258, 253 |
+
+- The threads free 30 to 50 MiB that jemalloc holds for some seconds. So the size directly after the load would flatter the bytes per object, and the last two rows count: 28.4 before, and 26.8 after.
+- The unchanged program was thus below 32 here too. The size directly after the load includes about 100 MiB of freed pages, and as much for request rows, which depend on the last minute's writes.
+- The denser table rehashes twice as often. Its effect on a bulk load was not timed.
+- More threads for opening RocksDB's files were not tried. A thread that fails to start there throws an exception after which RocksDB is unusable.
 
 ## At 26 million objects
 

@@ -33,3 +33,20 @@ up to 128 MiB in each node, which duplicates the page cache. A node that serves 
 - **A disk read may finish after its version was replaced,** so an insertion checks the index again.
 - **The scrubber bypasses it.** Otherwise the disk copy of a hot object would never be verified.
 - **Not `mmap`.** It would avoid the duplicate, but a page fault blocks the event loop.
+
+## Prefetching a hit
+
+In a profile of saturated 4 KiB gets, the checksum's wait for memory was 10% of a node, and the cache misses on the pg's state, which come before it, 12%.
+The two are independent, so a read now starts by prefetching the object. One program chose a variant at random for each get and counted its cycles, so that the load of the
+machine affected all alike. Each cell is the range over six series of 200,000 gets.
+
+| Prefetch | Cycles of `PgHost::read_record` |
+|---|---|
+| None | 11,716 to 12,048 |
+| The whole object, after the pg's checks | 11,371 to 11,749 |
+| 128 bytes, before them | 10,989 to 11,280 |
+| 512 bytes | 10,939 to 11,230 |
+| **1,536 bytes** | 10,841 to 11,125 |
+| The whole object | 11,324 to 11,624 |
+
+That function is 54% of a get, so the gain is about 4%, which alternating runs cannot resolve. A read that misses the cache pays for one more hash lookup.

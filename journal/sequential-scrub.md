@@ -31,5 +31,5 @@ One node with 400,000 objects of 16 bytes, one run each, on a machine that was c
 | 405c2df | 1,340 | 178 |
 | 71156a58 | 23,900 | 8.9 |
 
-The limit on bytes rose from 64 to 128 MiB/s, because the scrub now reads garbage too. Larger objects were not timed.
+[Three later runs](results-density.md) with 60,000 objects agree. The limit on bytes rose from 64 to 128 MiB/s, because the scrub now reads garbage too. Larger objects were not timed.
 A restart repeats the current segment, or the scan of the index.
