@@ -58,8 +58,9 @@ def count_shards(cluster, nodes):
 def wait_for_all_shards(cluster, objects):
     shard_count = SLOT_COUNT * len(objects)
     coded_bytes = sum(map(len, objects.values()))
-    wait_until(lambda: count_shards(cluster, cluster.nodes) == shard_count
-               and cluster.query_json("pool", "list")[0]["coded_bytes"] == coded_bytes,
+    # In the other order, the shards of overwritten objects could count for those of new ones.
+    wait_until(lambda: cluster.query_json("pool", "list")[0]["coded_bytes"] == coded_bytes
+               and count_shards(cluster, cluster.nodes) == shard_count,
                f"exactly {shard_count} shards")
 
 
