@@ -8,6 +8,8 @@ namespace {
 // A prime above any node count, so that the indexes below that count select distinct nodes.
 constexpr uint64_t kCacheNodeStride = 2'654'435'761;
 
+constexpr int kCacheTimeoutDivisor = 3;
+
 class CacheReadOperation final : public Operation {
  public:
   CacheReadOperation(ClientSession& session, KeyLocation location, uint32_t cache_node_count,
@@ -104,8 +106,17 @@ std::optional<NodeId> select_cache_node(const ClusterMap& map, uint64_t key_hash
 void read_cache_node(RequestRouter& router, KeyLocation location, uint32_t cache_node_count,
                      ReadRequest request, Duration timeout,
                      Callback<std::optional<ReadResult>, Duration> on_done) {
-  router.start_operation(*new CacheReadOperation(router.get_session(), location, cache_node_count,
-                                                 std::move(request), timeout, std::move(on_done)));
+  // Silent cache nodes take durations::kMaxTimeout, which would leave the members too little of a
+  // short `timeout`.
+  const Duration cache_timeout = timeout < kCacheTimeoutDivisor * durations::kMaxTimeout
+                                     ? timeout / kCacheTimeoutDivisor
+                                     : timeout;
+  router.start_operation(*new CacheReadOperation(
+      router.get_session(), location, cache_node_count, std::move(request), cache_timeout,
+      [reserved_time = timeout - cache_timeout, on_done = std::move(on_done)](
+          std::optional<ReadResult> result, Duration remaining_time) mutable {
+        on_done(std::move(result), remaining_time + reserved_time);
+      }));
 }
 
 }  // namespace reckon

@@ -157,6 +157,18 @@ TEST_P(HotObjectOfSize, MembersServeAClientThatReachesNoCacheNode) {
   EXPECT_GT(count_events("client_cache_node_failed"), 0U);
 }
 
+// CLIENT-51.
+TEST_P(HotObjectOfSize, SilentCacheNodesLeaveTheMembersMostOfAShortTimeout) {
+  const std::string data = put_data(GetParam());
+  expect_viewers_read(data);
+  cluster.get_network().set_frame_filter([](const SentFrame& sent) {
+    const auto request = decode_message<ReadRequest>(sent);
+    return request && request->cached_version ? FrameAction::Drop : FrameAction::Deliver;
+  });
+  EXPECT_EQ(get_data(cluster.add_client(), {.timeout = 900ms}), data);
+  EXPECT_GT(count_events("client_cache_node_failed"), 0U);
+}
+
 TEST_P(HotObjectOfSize, SurvivesTheFailureOfACacheNode) {
   const std::string data = put_data(GetParam());
   expect_viewers_read(data);
