@@ -26,6 +26,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-41](CLIENT-41.md) | Fixed | An I/O thread crashed the application after a failed allocation |
 | [CLIENT-42](CLIENT-42.md) | Fixed in 0.5 | A reported queue hid the power loss of a primary |
 | [CLIENT-50](CLIENT-50.md) | Fixed | A client with many operations takes faults and long paths for overload |
+| [CLIENT-51](CLIENT-51.md) | Fixed in 0.5 | Silent cache nodes used up a short timeout |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |
@@ -55,6 +56,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [MON-16](MON-16.md) | Fixed | A witnessed cold start admitted a node of outdated monitors |
 | [MON-20](MON-20.md) | Fixed | A leftover monitor of 0.3 stopped finalized nodes |
 | [MON-80](MON-80.md) | Fixed | An outdated slot table deletes shards |
+| [MON-81](MON-81.md) | Open | A bulk load on a saturated shared disk does not spread over all nodes |
 | [OPS-1](OPS-1.md) | Fixed | `node lost`, `replace`, `drain` and `remove` gave up the last intact copy |
 | [OPS-2](OPS-2.md) | Fixed | `monitor recover` omitted nodes and pools that arrived while the disks were full |
 | [OPS-3](OPS-3.md) | Fixed | `monitor recover` gave up quarantines and pending copies, and accepted a former disk |

@@ -8,6 +8,7 @@
 #include "map/pg_layout.h"
 #include "simulation/load/open_loop_load.h"
 #include "simulation/load/shared_disk.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -99,6 +100,12 @@ class BulkLoad : public testing::Test {
 
   uint32_t count_pgs() { return get_pg_count(*cluster.get_latest_map()->find_pool(PoolId{1})); }
 
+  size_t count_empty_nodes() {
+    return std::ranges::count_if(cluster.get_nodes(), [](const SimulatedNode& node) {
+      return node.get_store()->get_usage().object_count == 0;
+    });
+  }
+
   SimulatedCluster cluster{1,
                            {.node_count = kNodeCount,
                             .rack_count = 10,
@@ -115,6 +122,7 @@ TEST_F(BulkLoad, OnASharedDiskSplitsThePoolAndFailsNoPut) {
   const LoadSummary summary = run_load();
   EXPECT_EQ(summary.failure_count, 0);
   EXPECT_GT(count_pgs(), 4);
+  expect_known_bug("MON-81", [&] { EXPECT_EQ(count_empty_nodes(), 0); });
 }
 
 TEST_F(BulkLoad, OnSeparateDisksReachesEveryNodeWithinTheFlapSlo) {
@@ -122,9 +130,7 @@ TEST_F(BulkLoad, OnSeparateDisksReachesEveryNodeWithinTheFlapSlo) {
     node.get_disk().get_options().write_bytes_per_second = 20 * kMiB;
   }
   EXPECT_TRUE(run_load().meets_flap_slo());
-  for (const SimulatedNode& node : cluster.get_nodes()) {
-    EXPECT_GT(node.get_store()->get_usage().object_count, 0) << node.get_id().value;
-  }
+  EXPECT_EQ(count_empty_nodes(), 0);
 }
 
 }  // namespace
