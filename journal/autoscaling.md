@@ -48,12 +48,44 @@ doubling for as long as a rack flaps.
 | `monitor recover` | Capping a child's uncertain locator count at 1 still refused a child that had none (1 in about 5,000 seeds). Nodes now finish the migration first, and a parent's count is compared with the shards of its whole range. |
 | Status | An upper child has no former member, so each batch made the health `unavailable` for a moment. |
 
-## At 600 nodes
+## Pacing by latency
 
-[scale.md](../docs/scale.md#growth) has the figures, from one run each. Growth misses the flap SLO, and a bulk load into a new pool makes
-puts time out. Wrong guess: that a window of moving children suffices as pacing. It held on 60 nodes at 1,000 puts a second. On 600 nodes that share one
-disk, the same load without splits already has a p50 of 41 ms, and the splits add peering, copies and a map file on every node for each epoch. Which of the three
-dominates was not measured. The pool had only 1,541 pgs after 43 s. The window should shrink when the nodes' write latency rises, and a batch should avoid the second after a failover.
+Wrong guess: that a window of moving children suffices. It held on 60 nodes, but on 600 that share one disk, 2 to 19% of the puts of a bulk load timed out
+([results](results-growth.md)).
+
+**Where the time went.** The slow requests spent 95% of their time on their own or a replica's disk, and under 1% on peering. `BulkLoad` in `load_test` reproduces that with a shared disk which the puts keep two thirds busy.
+There the doublings copied as many bytes as the puts wrote, since each moves half of all that came before. Each node paces its copies, but its smallest window, 64 KiB, already exceeds its
+share of the puts. So only the leader can bound the sum.
+
+**`SplitWindow`** takes the median append latency that the nodes with client traffic already report. Its baseline is the lowest since the splits began, and rises slowly while few children move, so a higher client load
+cannot stop the growth. No batch begins while the latency is twice the baseline, and the limit on moving children then shrinks.
+
+The table has 60 simulated nodes with 500 puts a second for 44 s, and one or two seeds for each row.
+
+| Variant | Failed, of 22,000 | Write p99, ms | Pgs, from 4 |
+|---|---|---|---|
+| No splits | 0 | 95 | 4 |
+| Before | 1,769 | Timeouts | 185 |
+| Only: a split limit causes no write of the map file | 3,234 | Timeouts | 199 |
+| Only: appends count as client traffic for a node's pacer | 2,733 | Timeouts | 199 |
+| Only the window, with a baseline that followed within 5 s | 0 | 1,133 | 28 |
+| All three, with the slower baseline and one batch a second | 0 | 324, 703 | 20, 20 |
+
+The kept version lacks the second change. In `BulkLoad`, on 40 nodes, it fails no put with eight seeds, against 376 to 621 without the window.
+
+Simulated growth from 15 to 96 nodes, on four shared cores with a flapping rack, showed two more costs:
+
+| Variant | Read p99, ms | Pgs after 60 s, from 256 | Why |
+|---|---|---|---|
+| The window alone | 3 | 779 | Nine tiny batches a second made each node write its map 18 times. That load kept the window small. |
+| One batch a second, and one map write for each | 36; 160 in the worst second | 4,096 after 42 s | The children of a large batch peer at once. The burst is over before a median of seven heartbeats shows it. |
+| **Also at most one parent for two nodes** | 12 | 2,528 | |
+
+**Costs.** Splits under load are slower even where nothing is shared. With a disk for each of 40 nodes, a bulk load has 276 pgs after 30 s instead of 2,048, though it reaches every node, and later doublings copy more. On a saturated
+shared disk it does not reach every node ([MON-81](bugs/MON-81.md)). Below 32 nodes the window is off, because their smallest windows add up to little; that bound is an estimate.
+
+**Tried and removed.** A member that only receives appends copies as if it were idle, which is common while a pool has fewer pgs than nodes. Counting appends as traffic lowered the write p99 from 65 to 26 ms with separate disks, and
+gained nothing with a shared one. It would also have changed every repair. `RackRepairLoad` could not judge that: its ratio of two p99s exceeds the bound for one seed in five, with or without the change.
 
 ## Not done
 

@@ -27,6 +27,9 @@ peering needs about 60,000. A notice is useful only from a process that has stag
 **A node skips the placement of a pg in which a node of its own rack ranks better.** That takes about 4 hashes instead of 600, for 39 of 40 pgs. The better node also stands in for the members in the
 [tracker](assignment-tracking.md), so the first failure of another rack makes a node place under 300 of 32,768 pgs instead of 6,500. Placement was 9% of the CPU time of a power-on.
 
+**A node scans for chunks only in the pools of its pgs.** After every activation it opened an index cursor for each of the 4,096 pools, although among 600 nodes it has a pg of about 30. The tracker's
+pass over all pools remains. It raises a node's first epoch of a rack failure from about 0.25 to 0.7 ms (`map_benchmark`, `track_rack_failure_beside_pools`, on a busy machine).
+
 ## Results
 
 **The power-on of a pool with data is not measurably faster** ([figures](../docs/scale.md#power-on)); the aim was half the time. The nodes used 119 to 143 s of CPU time, against 112 to 180. The profile that

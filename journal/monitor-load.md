@@ -93,8 +93,8 @@ wrong map. No timeout causes such an epoch, so they feed nothing back.
 
 ## 3,840 nodes and 262,144 pgs
 
-The benchmark now keeps the default timeouts, peers the pgs that each epoch changes, and fails the leader's zone. [docs/scale.md](../docs/scale.md) has the figures. **The aim of half a core for an
-idle leader is missed, with 69%.** No change below was timed alone, and the earlier monitors were not run on the idle machine.
+The benchmark now keeps the default timeouts, peers the pgs that each epoch changes, and fails the leader's zone. [docs/scale.md](../docs/scale.md) has the figures. The changes in this table left the
+idle leader at 69% of a core. None of them was timed alone, and the earlier monitors were not run on the idle machine.
 
 | Cost | Change |
 |---|---|
@@ -104,8 +104,9 @@ idle leader is missed, with 69%.** No change below was timed alone, and the earl
 | After an election, nearly all nodes stayed on the new leader: 15% against 2.6% of a core with 720 nodes | Nodes move on to a preferred monitor: 11% against 9%, on a busy machine |
 
 On a busy machine, the idle leader used 62% and each follower 37%, so the leader now gets half of a share. The idle machine then showed 66% for a follower, or
-41 us for each heartbeat, against 29 us on the busy machine. The likely cause, not tested, is the event loop's polling: at 16,000 messages a second nearly every wait is below
-its limit of 250 us. Without it, what remains is one TCP read and write for each heartbeat, 42% of the leader's samples.
+41 us for each heartbeat, against 29 us on the busy machine. The cause was the event loop's polling: at 16,000 messages a second nearly every wait is below
+its limit of 250 us. A profile at 1,500 nodes does not show it, since the waits are longer there. Polling gains a monitor nothing, because a heartbeat waits for its batch of 10 ms anyway, so monitors no longer poll.
+The two busiest then used 42 and 41%. What remains is mostly one TCP read and write for each heartbeat, 47% of the leader's samples at 1,500 nodes.
 
 Monitors that lack CPU time do not degrade gradually. Three times on the busy machine, heartbeats took 3 s and 90% or more of the leases were late for 20 s or longer.
 

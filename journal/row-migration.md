@@ -38,7 +38,7 @@ and a digest that a scan has produced cannot prove that a scan was complete ([ve
   A row now has 20 bits of its key hash. Saving those 3 bytes in every checkpoint broke two space bounds of the store's tests, so only children save them.
   A node that restarts in the minute before a pool's first split therefore still gives the rows of its checkpoint to both.
 
-A step moves 128 rows, and then pauses for three times its duration, or as long while a scan waits. Without a waiter, it also
+A step moves 32 rows, and then pauses for three times its duration, or as long while a scan waits. Without a waiter, it also
 pauses while a checkpoint is behind. It continues in a full store, which could not be drained otherwise.
 
 ## Measurement
@@ -47,6 +47,9 @@ One node with 2 million objects went from 128 to 512 pgs, on a machine with a lo
 12,500 a second and about 35 us of CPU each. A verified load of 2,000 operations a second had no error in the first 40 s, but its read p99 was 50 ms against
 3.7 ms before. A doubling with 200,000 objects gave 7 to 9 ms against 3.2. These are single runs; `density split` repeats the second, and has
 not run on an idle machine.
+
+Those runs moved 128 rows in each step, which held the loop for 4.5 ms. The pause counts at most 2 ms of a step, on the wrong guess that a longer one was waiting for the disk. So the migration took 43% of the
+loop instead of a quarter.
 
 The first run also showed that every child waited for its small second source until all large ones had moved. Pgs now finish one at a time.
 
