@@ -106,3 +106,18 @@ That row now takes 3.2 to 3.3 s with eight seeds. With that change, 200 seeds fr
 
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.
 The earlier relays also made more calls to hot keys fail, which has been corrected ([SVC-7](SVC-7.md)).
+
+## A miss outside the promise
+
+Seed 6324 missed the bound at 69ea2fce. It had drawn map slices of one pg every 20 ms, and its 32 pgs had split into 64. The interval models CPU time; the product
+has none, and [places 32,768 pgs in 14 ms](../assignment-tracking.md). After an election, nodes took up to 1.1 s to apply the epoch that marked four nodes down.
+At 3.4 s a restarted node was marked up, became the pg's primary, and placed all 64 pgs in 1.29 s. P9 does not cover such cores.
+
+The same seed and faults, with the interval changed just before the lasting faults:
+
+| Interval, ms | 0 (the product) | 0.001 | 0.1 | 1 | 2 | 4 | 5 | 6 | 10 | 20 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Longest stall, s | 3.4 | 3.4 | 3.0 | 4.0 | 3.3 | 4.2 | 3.2 | 3.2 | 4.4 | Miss |
+
+The simulator now limits the slices of the first pool to 160 ms before its splits, which is what 8 pgs could already take. That changes only runs that draw 32 pgs and 20 ms, about one seed
+in 200. The product and the checker are unchanged. `RestartedPrimary.*` measures the return with both settings.

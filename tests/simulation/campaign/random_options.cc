@@ -56,7 +56,7 @@ void draw_monitor_options(SeededRandom& random, MonitorOptions& options) {
   vary_option(random, options.paxos.max_pipeline_depth, {2, 16});
 }
 
-void draw_pg_options(SeededRandom& random, PgOptions& options) {
+void draw_pg_options(SeededRandom& random, uint32_t pg_count, PgOptions& options) {
   vary_option(random, options.maintenance_interval, {100ms, 300ms});
   vary_option(random, options.purge_interval, {300ms, 2s});
   // A short run must purge during its faults.
@@ -80,6 +80,12 @@ void draw_pg_options(SeededRandom& random, PgOptions& options) {
   vary_option(random, options.max_list_duration, {0ms});
   vary_option(random, options.map_slice_size, {1, 3});
   vary_option(random, options.map_slice_interval, {1ms, 20ms});
+  // The interval models the CPU time of a slice, and P9 does not cover arbitrarily slow cores. The
+  // product places 32,768 pgs in 14 ms. See journal/bugs/SVC-1.md.
+  constexpr Duration kMaxPoolPlacementTime = 160ms;
+  const int64_t slice_count = (pg_count + options.map_slice_size - 1) / options.map_slice_size;
+  options.map_slice_interval =
+      std::min(options.map_slice_interval, kMaxPoolPlacementTime / slice_count);
   options.chunk_grace_period = random.draw_element<Duration>({0s, 1s});
   options.upload_scan_interval = 3s;
 }
@@ -158,7 +164,7 @@ ClusterOptions draw_cluster_options(SeededRandom& random, bool is_coded) {
   vary_option(random, options.disk.max_latency, {200us, 5ms, 20ms});
   draw_monitor_options(random, options.monitor);
   options.node.map_history = options.monitor.map_history;
-  draw_pg_options(random, options.node.pg);
+  draw_pg_options(random, options.pool.pg_count, options.node.pg);
   vary_option(random, options.node.min_balanced_node_count, {0});
   draw_store_options(random, options.store);
   options.client.chunk_size = random.draw_element({300, 1500});
