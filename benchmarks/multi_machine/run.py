@@ -104,6 +104,9 @@ class Run:
                 load.start_processes(start_time)
             samples = self.inject_faults_and_sample(start_time, load, plan)
             result = self.collect_load_result(load, start_time)
+        status_text = ""
+        if options.rack_loss_at is not None and self.group.is_coordinator:
+            status_text = machine.run_cli("status", "--json", check=False)
         # The servers are observed until the last operation has completed.
         self.group.gather_values()
         self.group.broadcast_value()
@@ -113,6 +116,7 @@ class Run:
         down_events = re.findall(r"marking node (\d+) down: ([^\"\n]*)",
                                  log.decode(errors="replace"))
         return {"samples": samples, "result": result, "problems": self.problems,
+                "final_status": json.loads(status_text or "{}"),
                 "slow_event_count": len(re.findall(rb"marking node \d+ slow", log)),
                 "down_events": [(int(node_id), reason) for node_id, reason in down_events],
                 "faulty_node_ids": sorted(plan.node_ids)}
@@ -140,10 +144,8 @@ class Run:
             report["client_machines"] = {
                 path.stem: merge_results(program, [path], *window)["window"]
                 for path in sum(paths.values(), [])}
-        if self.options.rack_loss_at is not None:
-            report["final_status"] = json.loads(self.machine.run_cli("status", "--json",
-                                                                     check=False) or "{}")
         return report | {
+            "final_status": measurements[self.deployment.host]["final_status"],
             "problems": problems,
             "machines": {host: value["samples"] for host, value in measurements.items()},
             "faulty_node_ids": measurements[self.deployment.host]["faulty_node_ids"],
