@@ -1,18 +1,18 @@
 # Results: real object sizes
 
-The customer's mean object has 667 kB. Each commit alternated three times with release 0.4 (405c2df) or Ceph, on setup F or a guest with 32 vCPUs, with defaults and every
+The customer's mean object has 667 kB. Each commit alternated with release 0.4 (405c2df) or Ceph, on setup F or a guest with 32 vCPUs, with defaults and every
 reply verified. Cells list the runs in order, and ratios are of medians. For dd961bf7, the host withheld 36 and 68 s of CPU time in the third pair, and at most 3 s in the others; a 4 KiB sync took 0.3 to 0.4 ms.
 Ceph's first run also had steal.
 
 | Measure | Required | Measured | 0.4 | Commit | Result |
 |---|---|---|---|---|---|
-| Uncached `video-real` on setup F at 20,000 ops/s while a rack flaps: read p99, ms | 250 | 336, 328, 713 | 4,162, 2,163, 479 | f9743372 | **Missed** |
-| Its write p99, ms | 500 | 492, 590, 541 | 2,785, 1,737, 713 | f9743372 | **Missed** |
+| Uncached `video-real` on setup F at 20,000 ops/s while a rack flaps: read p99, ms | 250 | 174, 127 | 201 | 4cce3541 | Met with 2% steal; [**missed**](where-the-time-goes.md#release-05) by f9743372 with 14% |
+| Its write p99, ms | 500 | 246, 197 | 303 | 4cce3541 | Likewise |
 | Node CPU of an uncached get, us per MiB | 0.6 times | 1,391, 1,320, 1,622 | 1,260, 1,306, 1,190 | dd961bf7 | **Missed**: 1.10 |
 | Node CPU of a replicated put, us per MiB | 0.6 times | 4,787, 4,391, 6,325 | 5,295, 5,629, 7,086 | dd961bf7 | **Missed**: 0.85 |
 | Cached gets of one process, GB/s | 8 | 8.04, 8.55, 4.12 | 4.86, 4.45, 2.97 | dd961bf7 | Met in two of three runs |
 | Replicated puts of one process, tmpfs, MiB/s | 2 times | 1,420, 1,473, 943 | 1,031, 1,108, 797 | dd961bf7 | **Missed**: 1.38 |
-| Sends for each operation, setup F | 1.2 | 1.43, 1.45, 1.44 | 2.02, 1.92, 2.01 | f9743372 | **Missed** |
+| Sends for each operation, setup F | 1.2 | 1.35, 1.34 | 1.77 | 4cce3541 | **Missed** |
 | Small put p99 beside saturating large puts, ms | 20 | 37, 36, 14 | 72, 91, 78 | dd961bf7 | **Missed** in two of three runs |
 | 1 MiB cached gets a second, over encrypted Ceph | 1.5 times | 10,902, 10,940, 10,765 | Ceph: 6,405, 8,733, 8,772 | 37ef734d | **Missed**: 1.25 |
 | 1 MiB puts a second on tmpfs, likewise | 2 times | 2,210, 2,394, 2,516 | Ceph: 1,528, 1,724, 1,788 | 37ef734d | **Missed**: 1.39 |
@@ -23,7 +23,7 @@ Ceph's first run also had steal.
 
 | Miss | Obstacle | Redesign |
 |---|---|---|
-| Latency on F | The slowest client machines lose over half of their cores and set the p99. The median machine had 135 to 184 ms, and the nodes' machines were over half idle. A bare 667 kB probe left 0.05% unanswered at that rate. | [Round trips](round-trips.md), [full size](where-the-time-goes.md#do-the-two-corrections-hold-at-full-size) |
+| Latency on F with steal | The slowest client machines lose over half of their cores and set the p99. The median machine had 135 to 184 ms, and the nodes' machines were over half idle. A bare 667 kB probe left 0.05% unanswered at that rate. | [Round trips](round-trips.md), [full size](where-the-time-goes.md#do-the-two-corrections-hold-at-full-size) |
 | CPU time | The cipher, TCP and the disk alone take 0.68 and 0.61 of release 0.4's total. Handoffs took back what the removed passes saved. | [I/O threads](io-threads.md), [turns at the loop](loop-threads.md#what-stands-in-the-way) |
 | Puts on tmpfs | The loops are now half idle instead of over 90% busy. `fallocate` takes 27% of the nodes' CPU time there, one segment at a time, while Ceph overwrites allocated pages. | [The same](loop-threads.md#what-stands-in-the-way) |
 | Gets against Ceph | At 9,000 a second, 25 of 32 vCPUs were busy, half of them in the load generator, which verifies each reply. | [The same](loop-threads.md#what-stands-in-the-way) |

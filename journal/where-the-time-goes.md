@@ -273,3 +273,27 @@ show whether those were its causes.
 
 Four results depend on separate machines, and have no run on the final data path: `video-real`, replicated and coded; the repair of a rack
 under that load; the zone kill after the change for hot keys; and 1,000 nodes with 50,000 clients.
+
+Commit 4cce3541 ran for 8 minutes on setup F, once beside 405c2df for each load. [The manual](../docs/many-machines.md#results) has the latencies. The time did not suffice for three runs of each,
+for `video` with 20,000 clients, or for a cut-off zone. On the same machines, the 4 KiB probe had a p99 of 70 ms at 1,100,000 exchanges a second, the equivalent of 800,000 operations.
+The 667 kB probe had 523 ms at 20,000, and left 0.15% unanswered. The limits above are 2 and 2.25 times the rates of these runs.
+
+| Run | Nodes | Other | Steal | Idle, disk busy | Idle | Read / put in the node, ms | Read p99 of the median / 90% / last client machine, ms | Sends |
+|---|---|---|---|---|---|---|---|---|
+| `video-real`, 4cce3541 | 9% | 21% | 2% | 2% | 67% | 1.2 / 18 | 98 / 121 / 2,196 | 1.35 |
+| `video-real`, 0.4 | 9% | 21% | 2% | 1% | 67% | 0.9 / 17 | 135 / 193 / 795 | 1.77 |
+| `video-real`, 4cce3541 | 10% | 21% | 2% | 2% | 66% | 1.2 / 17 | 98 / 133 / 369 | 1.34 |
+| Coded, 10,000 a second | 10% | 19% | 2% | 1% | 68% | 3.1 / 18 | 106 / 139 / 483 | 1.54 |
+| From 10 s after a zone was killed | 19% | 22% | 1% | 2% | 57% | 0.8 / 8 | 21 / 31 / 203 | 1.12 |
+| 1,050 nodes, 50,000 clients, 4cce3541 | 35% | 34% | 7% | 2% | 22% | 20 / 89 | 8,520 / 9,044 / 9,437 | 1.30 |
+| The same, 0.4 | 34% | 37% | 7% | 2% | 20% | 19 / 145 | Timeouts | 1.38 |
+
+- **`video-real` met its SLO, and so did 0.4.** The median client machine gained 27%, with a quarter fewer sends. The nodes' CPU time is unchanged. The last client machines lost 0.7 to 0.9 cores, against 0.05.
+  With more steal, f9743372 had read p99s of 336, 328 and 713 ms and write p99s of 492, 590 and 541 ms, against 4,162, 2,163 and 479 ms, and 2,785, 1,737 and 713 ms for 0.4.
+- **A coded operation costs the nodes twice the CPU time** of a replicated one. At 20,000 a second and more steal, 476eca68 had a read p99 of 9.2 s and 2,007 failures; that was not repeated.
+- **The zone kill stalled for 4.3 s,** against 6.8 s at 4bda95b0, with one run each on other machines.
+- **The pacer bounds a repair.** It reached 2.4 GB/s in its second second, a tenth of a bulk load's rate, while 71% of the cores were idle and the disks were 11% busy. The least time for 10.6 GB is about 0.5 s,
+  and it took 7 s. All machines finished within a second of each other, so there is no tail. The status was read after the monitors had stopped, so these runs show only that the copying ended.
+- **50,000 clients on 1,050 nodes saturate these machines.** The client machines had 12% idle, against 39% with 20,000 clients, and each node's loop waited 2.8 times as long for a core as it ran.
+  The run had 16 times the handshakes for each operation, and the leader marked nodes slow 359 times. The median read took about 40 ms, but 1 to 2% of the reads timed out, on all client machines alike.
+  The three busiest storage machines served 1.6 times the median's reads, and took 100 to 225 ms for each against 7. The guess is that they had the hottest keys; the run did not record failures by key.
