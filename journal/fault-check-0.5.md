@@ -136,6 +136,58 @@ check erased the last of 64 after 446 s.
 
 Only the simulator covers a cold start that loses a split's cursor, since no partition could be timed between the two commits. Splits on more than 14 nodes, and of pools with one replica, were not checked here.
 
+## Everything at once
+
+The earlier campaigns with splits turned slow marks off. A fourth tester wrote `tests/cluster/combined_campaign.py`, which stalls two changing daemons throughout, on the 12 nodes and with the faults
+of the previous section. The load average was 50 to 150 on 32 cores. [results-proof.md](results-proof.md) has the counts.
+
+The tester compared the recorder with the requirements and with guarantees.md:
+
+| Promise | Check in these runs |
+|---|---|
+| P1, with zones, shards and replica counts | Every key is read after wiped disks or a wiped zone, and the static objects again without R-1 nodes |
+| P2 | One hash for each epoch in all logs; no daemon's or client's epoch decreases |
+| P3 | No value has two versions, and no refused write is read |
+| P4, with listings, parts and slow readers | Linearizability of each key across three interfaces; every byte is verified |
+| Coding and splits change no version, ETag or time | The manifest of the static objects |
+| P8 | Old, empty and corrupt disks; no call takes over 90 s |
+| No early expiry | A lifetime permits a deletion only from its end |
+| Irreversible actions | A scrub finds nothing, and deleting every object frees the space |
+| A key with a prefix | Odd seeds use one. Only `test_narrow_keys.py` checks the denials. |
+| P5 to P7, P9's bound, the SLO, revocation, abandoned S3 writes, pool deletion, cache nodes, a disk without a free block | None. guarantees.md names their tests. |
+
+Each finished run changed its own record in six ways, and the checker rejected each: a lost write, a stale read, a changed version, an empty listing, an applied refusal and a decreasing epoch.
+
+**Three of 17 runs timed out** after 120 s without reaching their target, with every pg available, while stalls continued. One had 956 of 1,024 pgs; that wait now restarts at each step, and its seed passed.
+The other two, at 462a1a05 and a load average of 140, had 686 of 1,024 pgs, and 10 of 16 slices at a new replica count. Their epochs still advanced, but it was not shown that they would have finished,
+and they were not repeated. The records of all three have no violation, but lack the final reads.
+
+## Tests that release 0.4 changed
+
+| Test | Verdict |
+|---|---|
+| Linearizability after `monitor recover` undid a pool's deletion | As strict as P2 allows. It checks the history up to the rebuild unchanged, and then the whole without that deletion and the results that depended on it. The simulator reads the nodes' map files itself, and fails if an intact disk had the deletion. |
+| Late aborts | As strict. It accepts only a marker that no listing could have shown; see [TEST-9](bugs/TEST-9.md). |
+| Refused rebuilds | As strict. It accepts empty pgs where 0.3 created them without asking, still checks every key, and asserts that no pg is incomplete. It would not notice a needless refusal. |
+| `LongLeaseLifecycle` | As strict. It fixes the timeout that 0.3's seed drew, and detects both of its mutations. |
+| The corrupt index | As strict. It has the same assertions, and damages the block once. A command now starts the scrub. |
+| `EpochWithManyPgs` | As strict. Its slices are slower, so that the epoch still takes over 10 s; no assertion changed. |
+
+## Tests that changed after dd961bf7
+
+Up to 6f3b2b14, apart from new tests and comments:
+
+| Verdict | Test | Change |
+|---|---|---|
+| Stricter | `test_objects_are_extracted_from_shards`, `CodingLoad.Conversion*`, `ServiceChecker`, `ManyOperations.*` | The earlier checks are restored. The checker's pauses stay longer for a split pool. |
+| Stricter | `RackRepairLoad.*`, `LostSplit.*`, `ShardReturn.OneNode*`, `test_erasure_faults.py` | A further assertion, or a sound order of two |
+| As strict | `test_btrfs_free_space.py`, `test_full_disk_repair.py`, `test_format_fixtures.py`, `test_lost_pg.py`, `test_operations.py`, `test_operator_reports.py`, `test_request_tracing.py`, `test_s3_clients.py`, `test_s3_cors.py`, `test_s3_downloads.py`, the wait for ports | The set-up has no race, or the test waits for the same result. |
+| Looser, within the promise | The simulator's `map_slice_interval` | Runs with 32 pgs take at most 5 ms to place one. P9 covers cores that take about 4 us. No draw changed; see [SVC-1](bugs/SVC-1.md). |
+| Looser, with an expected failure | The last step of `test_upgrade.py`'s conversion | It waits for `ok-to-stop`, because health is `ok` too early ([OPS-81](bugs/OPS-81.md)). |
+| Looser | `test_deletes_free_space_at_the_quota` | It waits until the node has found the limit, and retries its last put. A client that fills the disk before that is no longer tested. |
+| Looser | The quota of `test_split.py` | Puts repeat until one is refused, so nothing bounds the delay. |
+| Looser in time | `test_s3_restarts.py`, two tests of `test_s3_connections.py`, `test_full_disk.py` | Timeouts of 60 s. The first no longer bounds the interval of the file of commit times, and the last deletes with a fresh segment's blocks. |
+
 ## Not covered
 
 P5 to P7, the time bound of P9, quotas, the upgrade of a stopped cluster older than 0.4, and a power loss that tears a sector. For coded pools also:

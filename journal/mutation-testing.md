@@ -64,3 +64,24 @@ Of 276 mutations at commit 3ee2745, 267 were detected. Each of the nine survivor
 | `request-floor-from-wall-clock` | Request rows now outlast a step of the cluster time. | The test also sends an unexecuted request from before the step. |
 | `self-copy-restores-old-content` | The patch only added a line, by its number, and so had drifted behind the return. | It names the preceding line. |
 | `stage-requires-recorded-floor` | At feature level 4 a stage fetches no request rows. | The test also runs at level 3. |
+
+## The run before release 0.5
+
+Of 445 mutations at dd961bf7, 437 were detected. The other eight were detected after the changes below. Then 158 ran again at c6fcb0ab or 9c283e20, among them all whose
+patch or source file had changed, and the one new mutation was detected at 6f3b2b14.
+
+`run.sh` recompiles a unity batch twice for each patch. This run instead compiled the patched file alone at `-O0`, and linked it before its batch, which was built with
+`-fsemantic-interposition`. The control was the same link without the patch. For a header, it compiled the callers. All 445 took 40 minutes with five jobs.
+
+| Mutation | Why it was not detected | Change |
+|---|---|---|
+| `lost-split-drops-the-children` | It only added lines, by their number, and no longer compiled. | It replaces a line, and `check_patches.sh` requires that of every hunk. |
+| `restored-entries-pin-no-segment`, `shard-digest-overtakes-drop` | `patch` found the same text in another function. | Corrected, as were two others that still hit the right line by chance. Nothing prevents a recurrence. |
+| `shard-request-raises-no-drop-fence` | A fence of 0 also made the node ask the primary before the drop. | The patch sets it to 1. |
+| `lost-holder-is-released-for-placeholder` | Since MON-80, a released store keeps its set. | The test checks that the slot stays unverified. |
+| `split-store-joins-the-parent` | The store's requests are refused even if it has joined. | The test counts its assigned pgs. |
+| `minority-monitor-is-current` | The clients of the scenario now find the majority without that rule. | A unit test of the choice of a relay |
+| `stage-requires-recorded-floor` | Its test at feature level 3 was removed with that level. | A test in which the stage carries the request rows |
+
+`shard-digest-overtakes-drop` was detected in only one of two runs. Its test needs an index row that is not cached, and the replay probably loads that row's block at times.
+`tracker-ignores-depleted-zones` needs `RC_PARAMS=noshrink=1`, or its test runs for over 15 minutes.

@@ -1,0 +1,46 @@
+# Results: faults, regressions and the upgrade
+
+A tester who wrote none of the product ran these on one machine with 32 cores and a load average of 50 to 150, so no latency was judged.
+`src` last changed before 462a1a05, which differs from 9c283e20 only in `cache_read.cc`. [fault-check-0.5.md](fault-check-0.5.md#everything-at-once) has the method, the
+promises that were checked, and the review of changed tests.
+
+| Check | Required | Measured | Commit | Result |
+|---|---|---|---|---|
+| Faults during coding, repair, splits and slow marks | No violation | 14 runs passed, with 365,341 C++, Python and S3 calls, 669,215 operations of `reckon bench` and 731 slow marks. 3 timed out. | 9 at dd961bf7, 3 at c6fcb0ab, 3 at 9c283e20, 2 at 462a1a05 | No wrong answer, loss or leak |
+| The same after the last fix | No violation | Both runs timed out, without a violation. The fault rounds of the upgrade passed. | 462a1a05 | **Partly met** |
+| Falsified records | Rejected | 108 of 108 | All four | Met |
+| Upgrade under load from clients of 0.4, and back, and forward | No error | 4 of 4 runs; 64,963 calls and 79,029 operations, none failed | One run at each | Met |
+| Then zones, coding and splits, under faults | No violation | 4 of 4 runs; 103,441 calls. The objects from 0.4 kept their contents, versions, tags and times. | The same | Met |
+| Fixtures of 0.1 to 0.4 | Open whole | `test_format_fixtures.py` is part of CI; not run separately | | |
+| Mutations | All detected | 437 of 445; all 446 after [eight corrections](mutation-testing.md#the-run-before-release-05) | dd961bf7 to 6f3b2b14 | Met; one is detected in only some runs |
+| Cases of the known bugs of 0.3 | Pass | 130 of 139; 4 are obsolete, 4 stop in their set-up as on 0.4 | dd961bf7 | **One fails**, see below |
+| Reproductions of 0.1 and 0.2, without those of overload | Pass | 47 of 49; the other two fail on 0.4 too, by design | dd961bf7 | Met |
+| Five tests that 0.4 changed | As strict | [Confirmed](fault-check-0.5.md#tests-that-release-04-changed) | dd961bf7 | Met |
+| 40,000 new seeds | Pass | Not measured in this check | | |
+
+[results-peers.md](results-peers.md) has the comparisons with other systems, and [where-the-time-goes.md](where-the-time-goes.md) the main job.
+
+## The timeouts
+
+Each run waits 120 s for full health after a round of faults, while two daemons keep stalling. The three had every pg available, and were splitting or changing their replica
+count. A split now waits while the nodes' latency is high, and the machine was saturated. That cause is inferred.
+
+## Cases that do not pass
+
+| Case | Reason |
+|---|---|
+| `recover_discards_pending_copy_of_0_2`, `ok_to_stop_trusts_old_leader`, `failed_finalize_prevents_downgrade`, `removed_node_rejoins` | Obsolete: each needs [running daemons of 0.2](upgrade-window.md). The two cases with a gateway of 0.2 pass. |
+| `replaced_monitor_bypasses_witnesses` (twice), `old_majority_after_monitor_growth`, `monitor_lost_discards_witnessed_commits` | `key revoke` or `monitor add` refuses a step of the set-up. |
+| `unequal-racks`, `ffmpeg-persistent-upload-loses-segments` | The first asks for what no document promises, and the second shows a fault of ffmpeg. |
+| `returning_node_stalls_writes` | Its load generator had no CPU time left; see the next table. |
+
+`list_uploads_cost` and `failover_of_busy_pg_livelocks_index_scans` each missed a time limit once, and passed their second run.
+
+| `returning_node_stalls_writes` | dd961bf7 | 0.4 |
+|---|---|---|
+| Thousands of writes a second, of its 33 | 9.1, 20.9, 17.4, 13.8, 31.0 | 32.5, 33.0, 22.9, 33.0 |
+| Slowest write, s; the limit is 5 | 18.0, 14.3, 16.9, 20.9, 12.4 | 3.6, 6.0, 14.5, 3.2 |
+| The same at 16,000 a second | 1.6, 1.6 | 1.0, 1.3 |
+
+At the full rate, the generator's thread ran or waited for a core all the time, in both releases. So the stall of SVC-6 has not returned, but **a client without spare CPU time
+fails more calls than under 0.4**. [SVC-4](bugs/SVC-4.md) covers that condition. The case was not run on an idle machine, or on the final code.
