@@ -14,7 +14,7 @@ promises that were checked, and the review of changed tests.
 | Fixtures of 0.1 to 0.4 | Open whole | `test_format_fixtures.py` is part of CI; not run separately | | |
 | Mutations | All detected | 437 of 445; all 446 after [eight corrections](mutation-testing.md#the-run-before-release-05) | dd961bf7 to 6f3b2b14 | Met; one is detected in only some runs |
 | Cases of the known bugs of 0.3 | Pass | 130 of 139; 4 are obsolete, 4 stop in their set-up as on 0.4 | dd961bf7 | **One fails**, see below |
-| Reproductions of 0.1 and 0.2, without those of overload | Pass | 47 of 49; the other two fail on 0.4 too, by design | dd961bf7 | Met |
+| Reproductions of 0.1 and 0.2, without those of overload | Pass | 47 of 49; the other two are known not to pass | dd961bf7 | Met |
 | Five tests that 0.4 changed | As strict | [Confirmed](fault-check-0.5.md#tests-that-release-04-changed) | dd961bf7 | Met |
 | 40,000 new seeds | Pass | Not measured in this check | | |
 
