@@ -109,6 +109,9 @@ Before that early return, the two real runs without hypervisor steal had write p
 In the saturated simulation above, read and write p99 were 107 and 935 ms at `--rate 9500`, against 105 and 862 just before, and 197 and 1,175 ms at 10,500, against 190 and 1,460.
 At full size and with little steal, two `video` runs of 4bda95b0 had 20 and 24 markings.
 
+**Is 33% too high?** With the early return, the moving set [meets its target](../docs/slow-nodes.md#measured-effect). Nodes that are stopped for only 30% of the time
+raised the write p99 by 4%, so the threshold stays.
+
 ## Costs
 
 A repaired disk returns after 30 s instead of 2 to 5 s. A disk with only a bandwidth limit still returns and slows the writes again, at doubling
