@@ -49,10 +49,29 @@ each lost one, received evenly by the other nodes. The clients take another eigh
 **Under load the repair takes 2.5 times its least, and one seed of three misses the p99;** about 400 reads decide each. The write p99 is 1.4 to 1.5 times that before.
 On links with one queue the two aims conflict: the repair averages 41% of each link here, and no variant that was faster kept the p99.
 
+### What bounds it
+
+At dd961bf7, with a baseline of two minutes, the read p99 before the repair is 231 to 242 ms. The short baseline above had flattered the ratio. With the rack down and no repair it is 219 to 253 ms,
+so decoding costs nothing. These are three seeds, and the times now count pgs.
+
+| Variant | Half, s | 90%, s | Last, s | Read p99 during it, ms |
+|---|---|---|---|---|
+| **Unchanged** | 10.5, 10, 10 | 16, 16, 15.5 | 19, 18, 18 | 542, 450, 540 |
+| A primary repairs 8 pgs at a time, instead of 4 | 12, 12, 11.5 | 16, 16.5, 16 | 17.5, 19, 17.5 | 437, 730, 650 |
+| That, and the pacer's window grows twice as fast | 11.5, 11.5, 11.5 | 16, 16, 16 | 17.5, 17, 17 | 479, 519, 638 |
+| That, and shard reads allow 6 ms of queue | 12, 12, 11.5 | 16.5, 16.5, 16 | 18, 18, 17.5 | 520, 577, 810 |
+
+In one trace, shard reads took a quarter to a third of the links for the first 4 s, while the pacer's window grew. They then took half until 13 s, and a third while the last pgs finished.
+Twice the least time needs half of each link from start to end, beside the clients' eighth, and that load already doubles the p99 of a single queue. No variant gained more than 7%, so none was kept.
+Meeting both figures needs a lower priority for the repair's packets, or a code that reads fewer shards. Neither was tried; this kernel has no fair queue to test the first.
+
+**Wrong guess:** that the simulator overstates the queues. On [real processes](../docs/performance.md#repair-on-slow-links) the read p99 rises 4 to 6 times. Why that exceeds the simulated 2.2 is not known;
+the keys are skewed there, and compaction was still freeing the replicas.
+
 ## Real processes, beside Ceph
 
 `python3 -m benchmarks.data_path.erasure_comparison SYSTEM --objects 2000`, one run each, on a machine that was also compiling, with a load of 40 to 70 on 32 cores.
-**Only the space is reliable.** Ceph's counts its data blocks, without its database; Reckon's counts every file.
+**Only the space is reliable,** and [performance.md](../docs/performance.md#erasure-coding) has later runs. Ceph's counts its data blocks, without its database; Reckon's counts every file.
 
 | 8+3 on 26 nodes, objects of 1 MiB | Ceph 16.2 | Reckon | Reckon 3a5d03f2 |
 |---|---|---|---|

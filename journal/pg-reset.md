@@ -39,5 +39,5 @@ Keeping them for a disk that returns would need sets that the digests omit, and 
 
 ## Not covered
 
-A pg whose members have survived but lack part of the history is not reset, since they have data.
+A pg whose members have survived but lack part of the history is not reset, since they have data. A loss during a split or a drain leads there ([OPS-83](bugs/OPS-83.md)).
 The random simulation has no reset, because its checkers forbid the loss of an acknowledged write; `PgReset.*` scripts each rule.

@@ -72,6 +72,17 @@ A window of two 64 KiB pages leaves a link idle whenever both wait at their sour
 
 That is 2.3 to 2.5 times the least time, so the aim of 2 is still missed. The largest share alone takes 1.65 times the least. The real runs below precede this change.
 
+### More pgs
+
+The same command at dd961bf7, with three seeds, shows that the uneven shares are what remains. With 4,096 pgs the least time is 2.4 s.
+
+| Pgs for each node | Largest share on its link, s | Half, s | 90%, s | Last, s | Over the least time |
+|---|---|---|---|---|---|
+| 34 | 3.8 | 3.30, 3.30, 3.35 | 4.85, 4.70, 4.55 | 6.45, 6.50, 5.95 | 2.4 to 2.6 |
+| 137 | 2.8 | 3.30, 3.20, 3.40 | 4.00, 4.25, 4.25 | 4.45, 4.85, 4.75 | 1.85 to 2.0 |
+
+Autoscaling gives a node 32 to 64 pgs. That was not raised, since peering and splits cost time for each pg.
+
 ### Real processes
 
 Three alternating runs on a machine that was also compiling, so only the rows with slow links are reliable. The nodes are on tmpfs, behind `tbf` queues of 50 ms, with 16 KiB objects and the `video` mix.

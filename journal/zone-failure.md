@@ -36,6 +36,18 @@ writes in sequence, beside those of its stage and its swap; a node shares them a
 A returning zone copies only what it missed. With `--zones 3 --fault kill --separate --nodes 45 --pgs 1024 --rate 2000 --clients 50 --objects 100000 --object-kib 2 --warmup 2 --period 24 --duration 23`,
 it was away for 12 s, in which the clients wrote 4.7 MiB. It copied 4.7 of its 195 MiB, with a write p99 of at most 16 ms.
 
+### Real processes on one machine
+
+With the monitor leader in the failed zone, on 240 nodes and 16,384 pgs at 10,000 `video` operations a second, no operation failed:
+
+| The zone is | Longest operation | After one more node fails | While all return | Steady SLO again after |
+|---|---|---|---|---|
+| Killed | 2.5 s | 0.4 s | 1.1 s | 7 s; 5 s after the return |
+| Paused | 2.4 s | 0.6 s | 0.6 s | 4 s; 3 s after the return |
+
+These are single runs at commit 221fd3f9, on one machine with 32 cores, with clients that share connections:
+`benchmarks/scale/run.sh zone kill --nodes 240 --pgs 16384 --objects 10000 --duration 30`.
+
 ## On contended machines
 
 Real zone failures at full size stalled for 6.8 and 8.8 s, and twice had 2,000 timeouts. The run above has no slow machine, three monitors without steal, and no hot key. These options add the first two:

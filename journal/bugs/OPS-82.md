@@ -1,6 +1,6 @@
 # OPS-82: `node lost` overlooks the shards of a pg that cannot peer
 
-**Found by.** The simulator, in 3 of about 7,900 coded seeds, most of them with splits.
+**Found by.** The simulator, in 3 of 9,700 coded seeds, four fifths of them with splits.
 
 **Symptom.** A pg needs `node lost` to peer, and the command demands `--accept-data-loss`, although every record has k shards on nodes that are up. Nothing is lost with that flag either.
 
@@ -14,5 +14,8 @@ If every surviving member has lost that watermark during a collection, the comma
 
 A review found two gaps in that fix. The restart of a former holder during the survey did not fail the command.
 And a member whose index rebuild had lost rows won by its watermark, which hid those locators; its claims must now reach the watermark.
+
+**State.** Partly fixed: 2 of the next 7,000 seeds were refused too, which is no measurably lower rate. One is `--seed 41015651 --coded --splits --deployment-faults` at 4cce3541.
+Both surviving members of a child have six pending entries there, and no holder has a shard of it. That fits the lost watermark, but was not confirmed, and has no scripted test.
 
 **Tests.** `BlockedChild.*`, `SlotsWithoutPrimary.*` and `ShardRetirement.PartlyCollected*`.
