@@ -4,6 +4,21 @@ Each entry records one design decision: the problem, the options, the measuremen
 The figures date from each decision, and many are single runs on a busy machine. [docs/](../docs) describes the
 product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and its state.
 
+## Results of release 0.5
+
+Each entry lists the required figures, what was measured, and what stands in the way of each miss.
+
+| Entry | Met | Missed |
+|---|---|---|
+| [Real sizes](results-real-sizes.md) | The SLO at 20,000 ops/s on quiet machines | Node CPU time, sends, small puts, the ratios to Ceph |
+| [The tail](results-tail.md) | Slow nodes, hot objects, 800,000 ops/s on quiet machines | P9 in every seed; 50,000 clients |
+| [Density](results-density.md) | One disk read and under a third of the CPU time at 47 million objects | The ratios to Ceph |
+| [Erasure coding](results-erasure-coding.md) | Space; the SLO at 10,000 ops/s | Repair time; latency during repair and encoding |
+| [Zones](results-zones.md) | No failure and a stall under 5 s; local reads | Repair time |
+| [Growth](results-growth.md) | No failure; balance; the idle leader | Write latency, the spread of a bulk load, 4,096 buckets, power-on |
+| [The origin](results-origin.md) | 10,000 slow downloads; twice MinIO's gets | CPU time; peak memory |
+| [Structure](results-structure.md), [peers](results-peers.md), [faults and the upgrade](results-proof.md) | See each | |
+
 ## Placement and the map
 
 | Entry | Decision | Result |
@@ -39,7 +54,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [shard-protocol](shard-protocol.md) | Shards for each record, with a slot table for each pg | Model-checked, with eight corrections, before it was built |
 | [slot-tables](slot-tables.md) | Slot tables stay outside the map, and the leader announces changes | 32,768 pgs get their tables in 3.4 s |
 | [repair-pacing](repair-pacing.md) | Repair and encoding are paced by latency; a dead rack is marked out | A rack repair takes 2.3 to 3.1 times its least time |
-| [pg-reset](pg-reset.md) | A lost pg reopens above its old versions | Model-checked; refused for coded pools |
+| [pg-reset](pg-reset.md) | A lost pg reopens above its old versions | Model-checked; it also erases a coded pg's shards |
 
 ## Reads
 
