@@ -106,3 +106,10 @@ needs connections to move between loops, and the write ordering depends on each 
 |---|---|
 | `sendfile` from the cache | A loopback probe gave 477 us for each MiB against 470, and more than doubled the receiver's time. A hit is now little but its `send`. |
 | intel-ipsec-mb for HTTPS | It would save about 230 us for each MiB, but OpenSSL takes a foreign cipher only as a provider, which we would have to write and keep correct. |
+
+## Single large requests
+
+The commit of these figures was not recorded. On six local nodes
+with one disk, one request for 128 MiB takes 0.37 s to put, 0.41 s with SHA-256 and CRC-32, and 0.20 s
+to get. A range of 4 KiB takes 2.2 ms, and one of 8 MiB 18 ms
+(`/usr/bin/python3 -m benchmarks.gateway.large_objects --size-mib 128`).
