@@ -29,11 +29,11 @@ busy machine lowered the calibration, so twice that rate was no overload.
 
 | Seed | Cause |
 |---|---|
-| 7741479 | The seed lowers the window for urgent peering from 16 to 1, and its tiny stores took about 500 ms for a write. Four pgs peered one after another, and the last started after 4.8 s. No script reproduces it. |
-| 7742493 | No verdict: with 24 nodes and 32 pgs, it exceeded the simulator's 120 s of CPU time. It was not examined. |
+| 7741479 | A peering window of 1, and 500 ms disk writes. Scripted with 32 pgs, that window takes 7.0 s and the default 3.0 s. With 512 pgs the defaults miss too: 10.0 s ([SVC-35](bugs/SVC-35.md)). |
+| 7742493 | No livelock: it exceeded the simulator's 120 s of CPU time, but [passed in 64 s](bugs/SVC-1.md#a-long-run) when repeated. |
 
 An earlier commit, dd961bf7, also missed the bound by 40 ms in seed 41000429 of `--coded --splits`. A restart, an election and broken links coincided, and the leader
-marked an isolated node down only after 3.7 s. That step is not shortened.
+marked an isolated node down only after 3.7 s. That step is neither shortened nor scripted. At ac5d380b the seed [misses differently](bugs/SVC-1.md#a-shed-put-beside-a-slow-disk).
 
 **Steal on setup F.** The overall p99 is that of the few client machines with the most steal; the median machine had 36 and 52 ms in two of those three runs
 ([measurement](where-the-time-goes.md#earlier-latencies-at-full-size), [redesign](slow-nodes.md#one-threshold)).

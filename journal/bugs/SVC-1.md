@@ -66,7 +66,7 @@ Two builds together then ran 4,000 distinct seeds from 60000000 on.
 | 16d6382 | 1,498 | 0 | 1 | 21 |
 | 159af71 | 3,234 | 0 | 3 | 40 |
 
-No miss is known now, but these seeds cannot exclude a rate like the earlier one, about 1 in 3,000 to 7,000 seeds. The longest stall took 4.6 s.
+They had no miss, but cannot exclude a rate like the earlier one, about 1 in 3,000 to 7,000 seeds. The longest stall took 4.6 s.
 The other long stalls that were traced add up an election
 (up to 1 s), a search for a relay (0.7 s) and the detection of an unreachable port (1.9 s), each of which can recur for a substitute.
 
@@ -121,3 +121,14 @@ The same seed and faults, with the interval changed just before the lasting faul
 
 The simulator now limits the slices of the first pool to 160 ms before its splits, which is what 8 pgs could already take. That changes only runs that draw 32 pgs and 20 ms, about one seed
 in 200. The product and the checker are unchanged. `RestartedPrimary.*` measures the return with both settings.
+
+## A shed put beside a slow disk
+
+At ac5d380b, seed 41000429 of `--coded --splits --lasting-faults 12` misses the bound: one node's writes take about 700 ms, and the client sheds a put as overload.
+It was not traced, and may share the closed write window of [SVC-35](SVC-35.md). At 30a01107 this seed and 7741479 pass, which is no evidence of a fix.
+
+## A long run
+
+Seed 7742493 exceeded the simulator's 120 s of CPU time in a campaign at ac5d380b. Repeated with the same build, it passed all 12 lasting faults in 64 s of CPU time;
+the cause of that difference was not measured. It simulates 24 nodes for 2,992 s, because each fault is followed by over 200 s of sequential reads of all keys.
+The seed treats even single reads as hot and delays bulk frames by 300 ms, so each read waits for two cache nodes and takes 1.7 s.
