@@ -22,7 +22,7 @@ for the list timeout of 500 ms.
 
 `listing_cost --nodes 60 --pgs 8192`, which has as many pgs on a node as 41,000 would on 300. The machine was busy with builds, so the
 figures are only indicative. Each version ran twice; the second runs were consecutive. No store had had a checkpoint, so no scan read RocksDB.
-**The required fifth on 300 nodes has not been measured.**
+[On 300 nodes](results-density.md), the required fifth is met in one of four cases.
 
 | | 405c2df | With these changes |
 |---|---|---|

@@ -21,7 +21,7 @@ Cells list operations per second in the order of the runs. A star marks a run fr
 | 1 MiB put | 1,528\*, 1,724, 1,788 | 2,210, 2,394, 2,516 | 1.39 | 1.20 | 2: **missed** |
 
 Steal hurts Ceph more, because it uses more cores. Against its best run the first two ratios are 2.5, and commit 44a1aa93 had 2.6 for both.
-**So these runs show no gain for 4 KiB.** Nor is the 0.81 one: the disk throttled one run instead of all three. [Real sizes](results-real-sizes.md) explains the misses for 1 MiB.
+**So these runs show no gain for 4 KiB.** The 0.81 is probably none either: one run had the rate of a throttled disk, instead of all three. [Real sizes](results-real-sizes.md) explains the misses for 1 MiB.
 
 ## What stands in the way for 4 KiB
 
@@ -46,6 +46,6 @@ The largest costs of a put are all its copies, 4.6%, and the row cache's misses,
 | Cached get | 9,582\*, 12,053, 12,034 | 6,674, 5,563\*, 6,002 | 18,674\*, 21,634\*, 24,983 | 1.8; 3.6 |
 | Put | 371, 520, 470 | 1,448, 1,303\*, 1,394 | 518, 498, 1,033 | 1.1; **0.37** |
 
-The disk throttled two of Reckon's put runs; [another series](../docs/s3.md#benchmark) had 2.4 and 2.8 times MinIO's rates. SeaweedFS does not sync: the disk received 129 to 533 kB for each of its puts, whose replicas have 2,001.
+Two of Reckon's put runs had the rate of a throttled disk; [another series](../docs/s3.md#benchmark) had 2.4 and 2.8 times MinIO's rates. SeaweedFS does not sync: the disk received 129 to 533 kB for each of its puts, whose replicas have 2,001.
 
 Radosgw and [Ceph's erasure coding](coded-repair.md#real-processes-beside-ceph) were not measured again. The manual has no figure of either.
