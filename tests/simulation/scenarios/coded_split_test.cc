@@ -6,6 +6,7 @@
 #include "simulation/runtime/outcome_name.h"
 #include "simulation/scenarios/coding_scenario.h"
 #include "simulation/scenarios/split_scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -199,6 +200,113 @@ TEST_F(BlockedChild, FormerHolderWithAnotherShardDoesNotCount) {
     ASSERT_TRUE(cluster.wait_for(former_sets[set]->write_shard(set, shard)));
   }
   start_nodes({*primary});
+}
+
+// `node lost` for the primary after all members have lost power, and with it their unsynced
+// watermarks.
+class LostPrimaryOfACodedPg : public SplitScenario<Scenario> {
+ protected:
+  LostPrimaryOfACodedPg()
+      : SplitScenario([](ClusterOptions& options) {
+          options.node_count = options.rack_count = 10;
+          options.pool.coding = {ErasureProfile{2, 3}, 0s, 8};
+          options.node.pg.chunk_grace_period = 0s;
+          options.disk.tear_probability = 0;
+        }) {
+    put_coded_value(upper_key);
+    cluster.wait_until(check_shard_convergence);
+  }
+
+  void put_coded_value(const std::string& key) {
+    put_value(a, key, value);
+    wait_until([&] { return a.get_store()->find_object(pg, make_object_key(key)).is_coded(); });
+  }
+
+  // Returns the sequence number of the deletion, whose watermark `b` and `c` have not synced.
+  Sequence delete_and_collect_value() {
+    put_coded_value(lower_key);
+    cluster.wait_until(check_shard_convergence);
+    FrameHold& notices = holds.hold_messages<CommitNotice>();
+    EXPECT_EQ(run_mutation(a, make_delete(lower_key)), "applied");
+    for (SimulatedNode& node : Nodes{b, c}) {
+      node.get_disk().get_options().enqueue_sync = [] { return 1h; };
+    }
+    holds.release_frames(notices);
+    wait_until([&] { return count_events("pg_shard_collected") > 0; });
+    cluster.run_for(100ms);
+    for (SimulatedNode& node : Nodes{b, c}) node.get_disk().get_options().enqueue_sync = nullptr;
+    return get_replica(a).committed;
+  }
+
+  // The value is too short to be encoded.
+  void sync_watermarks() { put_value(a, "other", ""); }
+
+  // Leaves each resulting pg unable to peer until `a` returns or is declared lost.
+  void block_peering(bool splits_pool = false) {
+    crash_nodes({a, b, c}, CrashMode::PowerLoss);
+    if (splits_pool) split_at_monitors();
+    start_nodes({b, c});
+    cluster.run_for(3s);
+  }
+
+  // Returns false if the command demands --accept-data-loss. Then restarts `a`, and checks a read.
+  bool try_declare_primary_lost() {
+    const Result<Epoch> epoch = cluster.wait_for(
+        cluster.call_admin(ChangeNodesRequest{NodeAction::DeclareLost, {a.get_id()}}));
+    EXPECT_TRUE(epoch || has_error_code(epoch, ErrorCode::Unsafe)) << epoch.error().message;
+    holds.stop_all_holds();
+    if (epoch) wipe_nodes({a});
+    start_nodes({a});
+    wait_for_convergence();
+    EXPECT_EQ(read_value(get_primary(upper_key), upper_key), value);
+    return epoch.has_value();
+  }
+
+  const std::string value = "a value that is long enough to be encoded";
+};
+
+TEST_F(LostPrimaryOfACodedPg, IsAcceptedAfterASplitWithACommittedLocator) {
+  put_coded_value(lower_key);
+  const Sequence locator_sequence = get_replica(a).committed;
+  sync_watermarks();
+  block_peering(/*splits_pool=*/true);
+  ASSERT_GE(b.get_store()->get_replica(upper).committed, locator_sequence);
+  EXPECT_TRUE(try_declare_primary_lost());
+}
+
+// The upper child inherits the pending locator of `lower_key`, but none of its shards.
+TEST_F(LostPrimaryOfACodedPg, IsAcceptedAfterASplitWithAPendingLocator) {
+  holds.hold_messages<CommitNotice>();
+  put_coded_value(lower_key);
+  const Sequence locator_sequence = get_replica(a).committed;
+  block_peering(/*splits_pool=*/true);
+  for (const SimulatedNode& node : Nodes{b, c}) {
+    const ReplicaState& replica = node.get_store()->get_replica(upper);
+    ASSERT_LT(replica.committed, locator_sequence);
+    ASSERT_GE(replica.get_end(), locator_sequence);
+  }
+  const bool is_accepted = try_declare_primary_lost();
+  expect_known_bug("OPS-82", [&] { EXPECT_TRUE(is_accepted); });
+}
+
+TEST_F(LostPrimaryOfACodedPg, IsAcceptedAfterACollectionWithASyncedWatermark) {
+  put_coded_value(lower_key);
+  ASSERT_EQ(run_mutation(a, make_delete(lower_key)), "applied");
+  const Sequence deletion_sequence = get_replica(a).committed;
+  wait_until([&] { return count_events("pg_shard_collected") > 0; });
+  sync_watermarks();
+  block_peering();
+  ASSERT_GE(get_replica(b).committed, deletion_sequence);
+  EXPECT_TRUE(try_declare_primary_lost());
+}
+
+TEST_F(LostPrimaryOfACodedPg, IsAcceptedDuringACollectionWithALostWatermark) {
+  const Sequence deletion_sequence = delete_and_collect_value();
+  block_peering();
+  ASSERT_LT(get_replica(b).committed, deletion_sequence);
+  ASSERT_LT(get_replica(c).committed, deletion_sequence);
+  const bool is_accepted = try_declare_primary_lost();
+  expect_known_bug("OPS-82", [&] { EXPECT_TRUE(is_accepted); });
 }
 
 }  // namespace
