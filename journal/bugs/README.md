@@ -209,6 +209,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-32](SVC-32.md) | Obsolete | Nodes of 0.3 cannot copy from a stalled disk once the monitors are upgraded |
 | [SVC-33](SVC-33.md) | Fixed | A hung disk slows the copy from a stalled but readable one |
 | [SVC-34](SVC-34.md) | Fixed | After a change of the map, a stalled disk answers no seal |
+| [SVC-35](SVC-35.md) | Open | A failover of hundreds of pgs on slow disks misses P9 |
 | [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
 | [TEST-4](TEST-4.md) | Fixed | Three cases had no test |
