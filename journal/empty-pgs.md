@@ -38,6 +38,7 @@ profile is flat: for each pg, two connections, two seals, three durable stages a
 
 One run created 4,095 default pools on 600 nodes, 64 at a time, and the cluster was not healthy 120 s later. Its logs were not kept. One possible cause is that the load had nodes marked down,
 since deferred pgs then take up to 2 ms for each pg of the cluster. A rack failure beside those pools was therefore not measured in that run.
+At 5b7e61e0 that took 101 s, and at 1ff8fdad 1 s, in one run each. The scan for chunks is the likely cause of the difference, but was not timed alone.
 
 ## Not built
 

@@ -106,7 +106,7 @@ idle leader at 69% of a core. None of them was timed alone, and the earlier moni
 On a busy machine, the idle leader used 62% and each follower 37%, so the leader now gets half of a share. The idle machine then showed 66% for a follower, or
 41 us for each heartbeat, against 29 us on the busy machine. The cause was the event loop's polling: at 16,000 messages a second nearly every wait is below
 its limit of 250 us. A profile at 1,500 nodes does not show it, since the waits are longer there. Polling gains a monitor nothing, because a heartbeat waits for its batch of 10 ms anyway, so monitors no longer poll.
-The two busiest then used 42 and 41%. What remains is mostly one TCP read and write for each heartbeat, 47% of the leader's samples at 1,500 nodes.
+In three alternating runs, the busiest then used 41 to 44% instead of 60 to 68%. What remains is mostly one TCP read and write for each heartbeat, 47% of the leader's samples at 1,500 nodes.
 
 Monitors that lack CPU time do not degrade gradually. Three times on the busy machine, heartbeats took 3 s and 90% or more of the leases were late for 20 s or longer.
 

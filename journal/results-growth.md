@@ -11,9 +11,9 @@ One machine with 32 AMD EPYC cores and one disk; [scale.md](../docs/scale.md#gro
 | Data moved by a doubling | Half | 47.5%, one run | | 5b7e61e0 | Met |
 | Bulk load: failed puts, of 225,000 | None | 0, 0 | dd961bf7: 42,657 (29% steal), 4,382, 5,612 | 1d25e4ec | Met |
 | Nodes that it uses | All within 60 s | 281, 365 after 45 s | 570, 600, 600 | | **Missed** |
-| 4,096 buckets: write p99 of a rack failure, ms | No effect | 12 to 47, one run | | 5b7e61e0 | **Missed** |
-| Idle leader, 3,840 nodes | 50% | 41.5%, one run | 69% | 1d25e4ec | Met |
-| Power-on, s | Half of 405c2df | 8.9, 7.2, 6.8 | 405c2df: 9.3, 6.6, 10.6 | 52228de3 | **Missed** |
+| 4,096 buckets: write p99 of a rack failure, ms | No effect | 14 to 34, one run | 12 to 47 | 1ff8fdad | **Missed** |
+| Idle leader, 3,840 nodes | 50% | 41.3, 43.8, 43.4 | dd961bf7: 59.6, 67.7, 66.1 | 1ff8fdad | Met |
+| Power-on, s | Half of 405c2df | 8.0; earlier 8.9, 7.2, 6.8 | 405c2df: 9.3, 6.6, 10.6 | 1ff8fdad; 52228de3 | **Missed** |
 
 ## Where the time of growth goes
 
@@ -33,7 +33,7 @@ Requests above 500 ms spent 78% of their time on their own or a replica's disk, 
 
 - **The write p99 of growth.** The joins have the worst seconds, and nothing paces them. Each moves data at once, and makes every node write its map, all on one disk and with the cores 75 to 85% busy or stolen. Admitting nodes gradually is not built.
 - **The spread of a bulk load.** The load alone nearly saturates the disk: in one run its write p99 reached 4 s in 15 s without any split or copy. Before, the splits won and puts failed; now they [yield](autoscaling.md#pacing-by-latency). [MON-81](bugs/MON-81.md) is open.
-- **4,096 buckets.** They add a fifth to the pgs, and each node passes over every pool in each epoch ([redesign](empty-pgs.md)).
+- **4,096 buckets.** After the [redesign](empty-pgs.md) they add 4% to the nodes' CPU time, but 0.45 ms to each node's first epoch: 10 ms of all shared cores, half of the rise.
 - **Power-on.** After the [redesign](empty-pgs.md#results), the nodes use 119 to 143 s of CPU time, or 4.6 to 5.5 s on their cores. Half of 405c2df's median is 4.65 s. The profile is flat: connections, seals and stages for each pg.
 
 **Not built or not measured:** three monitors do not carry 10,000 synthetic nodes, so no zone failure was measured there. The fullest node needs `map balance`.

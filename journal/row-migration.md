@@ -49,7 +49,14 @@ One node with 2 million objects went from 128 to 512 pgs, on a machine with a lo
 not run on an idle machine.
 
 Those runs moved 128 rows in each step, which held the loop for 4.5 ms. The pause counts at most 2 ms of a step, on the wrong guess that a longer one was waiting for the disk. So the migration took 43% of the
-loop instead of a quarter.
+loop instead of a quarter. On an idle machine, one run each of `density split` with 400,000 objects gave:
+
+| Rows in a step | Read p99 before, in the first 8 s and in the next 8 s, ms | Longest read, ms | Rows a second |
+|---|---|---|---|
+| 128 (dd961bf7) | 0.8, 2.3, 2.4 | 53 | 21,300 |
+| 32 (1ff8fdad) | 0.6, 2.9, 1.1 | 73 | 16,700 |
+
+So most of the 50 ms came from the busy machine. The first 8 s include the peering.
 
 The first run also showed that every child waited for its small second source until all large ones had moved. Pgs now finish one at a time.
 
