@@ -23,7 +23,7 @@ promises that were checked, and the review of changed tests.
 ## The timeouts
 
 Each run waits 120 s for full health after a round of faults, while two daemons keep stalling. The three had every pg available, and were splitting or changing their replica
-count. A split now waits while the nodes' latency is high, and the machine was saturated. That cause is inferred, and the runs on a quieter machine agree with it.
+count. The saturated machine is the inferred cause, since two of the seeds passed on a quieter one. The first guess, the pacing of splits by latency, was wrong: it is off below 32 nodes.
 
 ## Cases that do not pass
 
