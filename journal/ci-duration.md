@@ -58,3 +58,17 @@ and seeds took 432 s, AddressSanitizer 580 s, ThreadSanitizer 186 s, and the clu
 
 The longest test under AddressSanitizer ran alone for 155 s, and ThreadSanitizer used eight cores. The seeds and ThreadSanitizer now run beside that step. When most
 headers have changed, clang-tidy still ends last: about 25 minutes after the start, before the cluster tests.
+
+## Release 0.5
+
+With warm caches at 8823ef63, the steps before the cluster tests took 936 s, although a second cluster suite ran beside them for 440 s. The cluster tests took 476 s, and their sanitized runs 39 s.
+That is 24 minutes. One test failed, so the last step was started by hand. AddressSanitizer's step is the longest, at 575 s, and one shard of its scenarios takes 320 s.
+With a cold cache, clang-tidy needs about 14 minutes of CPU time for `fixed_bytes_test.cc` alone.
+
+## Races in the cluster tests
+
+Of seven runs of the whole suite, three passed. The other four failed in four different tests, each for its own reason: [OPS-81](bugs/OPS-81.md), [a slow search for dead connections](bugs/SVC-10.md),
+two equal timeouts of a stalled download, and the following. Six of the runs were on a saturated machine, and only the idle one showed it.
+
+A test killed a monitor and a node about 0.2 s after its cluster had started. The leader had not recorded the new nodes as witnesses yet, so `pool set` needed all six, and exited with 5 as documented.
+Directly after a start, 2 of 4 attempts failed that way, and none of 12 after 0.5 s or more. The fixture now waits 0.6 s, which lengthens the suite by about half a minute.
