@@ -75,6 +75,9 @@ void add_monitor_metrics(MetricSet& metrics, const Monitor& monitor) {
                     static_cast<int64_t>(statistics.quorum_count) - majority_size);
   metrics.add_gauge("reckon_cluster_held_down_nodes", "Nodes held down because they flap.",
                     statistics.held_down_node_count);
+  metrics.add_gauge("reckon_cluster_witnesses_confirmed",
+                    "0 while a restart of the monitors could undo a change of the set of nodes.",
+                    statistics.are_witnesses_confirmed);
   add_node_counts(metrics, *map);
   add_quota_metrics(metrics, *map);
   if (statistics.is_healthy) {

@@ -7,6 +7,7 @@
 #include "monitor/leader_router.h"
 #include "monitor/liveness/heartbeat_service.h"
 #include "monitor/liveness/monitor_registration.h"
+#include "monitor/state/commit_confirmer.h"
 #include "monitor/state/map_publisher.h"
 #include "monitor/state/suspended_access.h"
 #include "monitor/state/witness_set.h"
@@ -94,6 +95,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
                                  .quorum_count = status.quorum.size()};
     if (const Leadership* const leadership = router_.get_leadership()) {
       statistics.held_down_node_count = leadership->liveness.get_held_down_nodes().size();
+      statistics.are_witnesses_confirmed = are_witnesses_confirmed(state_);
       if (const auto& cluster = leadership->status.get_recent_status()) {
         statistics.pgs = cluster->pgs;
         statistics.is_healthy = cluster->health == Health::Ok;

@@ -34,6 +34,7 @@ struct MonitorStatistics {
   // The rest is set only on the leader.
   size_t quorum_count = 0;
   size_t held_down_node_count = 0;
+  bool are_witnesses_confirmed = false;
   // These are at most MonitorOptions::statistics_interval old.
   std::optional<PgSummary> pgs;
   std::optional<bool> is_healthy;

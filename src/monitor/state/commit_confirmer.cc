@@ -25,6 +25,12 @@ std::vector<NodeId> select_one_per_host(const ClusterMap& map, const std::set<No
 
 }  // namespace
 
+bool are_witnesses_confirmed(const ReplicatedState& state) {
+  const ClusterRecord& record = state.get_cluster_record();
+  return select_witnesses(*state.get_map()).nodes.size() == record.min_witness_count &&
+         record.changed_witnesses == std::set<NodeId>() && record.former_reporter_count == 0;
+}
+
 CommitConfirmer::CommitConfirmer(const MonitorContext& context, EditQueue& edits)
     : context_(context), edits_(edits) {
   tasks_.spawn(confirm_changed_witnesses());
@@ -140,13 +146,9 @@ Task<void> CommitConfirmer::confirm_changed_witnesses() {
   const ReplicatedState& state = context_.state;
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.witness_count_interval);
+    if (are_witnesses_confirmed(state)) continue;
     const MapPointer map = state.get_map();
     const size_t witness_count = select_witnesses(*map).nodes.size();
-    if (witness_count == state.get_cluster_record().min_witness_count &&
-        state.get_cluster_record().changed_witnesses == std::set<NodeId>() &&
-        state.get_cluster_record().former_reporter_count == 0) {
-      continue;
-    }
     if (!co_await confirm_commits()) continue;
     // No cold start can now recover a map older than `map`. A newer one may have fewer witnesses.
     std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {

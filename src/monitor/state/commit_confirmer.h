@@ -13,6 +13,10 @@ struct ConfirmationRule {
   bool needs_every_node = false;
 };
 
+// Returns whether every map that a cold start could recover has the witnesses of the current one.
+// Until then, a commit that a monitor lacks may need more of them.
+bool are_witnesses_confirmed(const ReplicatedState& state);
+
 // Confirms that no cold start can lose a commit: every monitor has it on disk, or enough storage
 // nodes have persisted its stamp. See journal/admin-change-durability.md.
 class CommitConfirmer {
