@@ -11,7 +11,6 @@ import signal
 import threading
 import time
 from collections import Counter
-from contextlib import contextmanager
 from types import SimpleNamespace
 
 import pytest
@@ -21,9 +20,9 @@ from harness.audit_process import start_audit, stop_and_check
 from harness.growing_cluster import CODING_OPTIONS, GrowingCluster, GrowthFaultInjector
 from harness.load import Load
 from harness.processes import BUILD_DIRECTORY, wait_until
-from test_split_faults import ROUND_COUNT, SEED_COUNT, check_deletion_frees_space
+from harness.stalls import stall_repeatedly
+from test_split_faults import ROUND_COUNT, SEED_COUNT, check_redundancy_and_collection
 
-STALL_DURATION_S, STALL_INTERVAL_S = 0.06, 0.02
 STALLED_SET_LIFETIMES_S = [2, 4, 8]
 
 
@@ -62,27 +61,16 @@ class StallingCluster(GrowingCluster):
                 if process := self.processes.get(daemon):
                     process.send_signal(signal_number)
 
-    @contextmanager
     def stall_changing_daemons(self, seed):
-        generator = random.Random(seed)
-        is_finished = threading.Event()
-
-        def repeat_stalls():
-            while not is_finished.is_set():
+        def generate_targets():
+            generator = random.Random(seed)
+            while True:
                 daemons = generator.sample(self.daemons, 2)
                 end_time = time.monotonic() + generator.choice(STALLED_SET_LIFETIMES_S)
-                while time.monotonic() < end_time and not is_finished.wait(STALL_INTERVAL_S):
-                    self.signal_unpaused_daemons(daemons, signal.SIGSTOP)
-                    time.sleep(STALL_DURATION_S)
-                    self.signal_unpaused_daemons(daemons, signal.SIGCONT)
+                while time.monotonic() < end_time:
+                    yield daemons
 
-        thread = threading.Thread(target=repeat_stalls)
-        thread.start()
-        try:
-            yield
-        finally:
-            is_finished.set()
-            thread.join()
+        return stall_repeatedly(generate_targets(), self.signal_unpaused_daemons)
 
     def count_slow_marks(self):
         return sum("marking node" in line and " slow: " in line for monitor in self.monitors
@@ -150,16 +138,7 @@ def run_fault_rounds(cluster, seed):
     print(f"slow marks: {cluster.count_slow_marks()}; pool: {cluster.get_pool()}; results:",
           Counter(record["result"] for record in read_records(output_directory)))
     check_falsified_records_are_rejected(output_directory)
-    cluster.check_scrub()
-
-    replica_count = cluster.get_pool()["replica_count"]
-    nodes = injector.random.sample(cluster.nodes, replica_count - 1)
-    cluster.kill_daemons(nodes)
-    cluster.wipe_directories(nodes)
-    cluster.run_static_action("check")
-    cluster.start_daemons(nodes)
-    cluster.wait_until_healthy()
-    check_deletion_frees_space(cluster, replica_count)
+    check_redundancy_and_collection(cluster, injector.random)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

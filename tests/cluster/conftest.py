@@ -1,7 +1,6 @@
 import functools
 import importlib
 import shutil
-import time
 from contextlib import ExitStack
 
 import pytest
@@ -12,10 +11,6 @@ from harness.network import can_create_namespaces
 from harness.processes import BUILD_DIRECTORY
 from harness.python_script import run_python_script
 from harness.routed_cluster import RoutedCluster
-
-# Three times `MonitorOptions::witness_count_interval`. Until the leader has recorded new nodes as
-# witnesses, an admin command without one monitor and one node exits with 5. No command shows that.
-WITNESS_CONFIRMATION_DELAY_S = 0.6
 
 
 @pytest.fixture
@@ -29,8 +24,8 @@ def start_cluster(request, tmp_path):
         clusters.append(stack.enter_context(cluster))
         print("cluster directory:", cluster.directory)
         cluster.create(*arguments)
-        if monitor_count > 1:
-            time.sleep(WITNESS_CONFIRMATION_DELAY_S)
+        if monitor_count > 1 and cluster.reports_witnesses:
+            cluster.wait_for_confirmed_witnesses()
         return cluster
 
     with ExitStack() as stack:

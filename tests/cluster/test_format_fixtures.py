@@ -19,6 +19,8 @@ DEGRADED_ARCHIVE_NAMES = [f"{version}-degraded.tar.xz" for version in VERSIONS]
 
 
 class UnstartedCluster(LocalCluster):
+    reports_witnesses = False
+
     def create(self, archive_name):
         with tarfile.open(Path(__file__).with_name("fixtures") / archive_name) as archive:
             archive.extractall(self.directory)

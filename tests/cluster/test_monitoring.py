@@ -12,7 +12,7 @@ import pytest
 
 from harness import metrics
 from harness.local_cluster import reserve_ports
-from harness.processes import run_command, start_process, wait_until
+from harness.processes import ExitCode, run_command, start_process, wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -144,6 +144,20 @@ def test_metrics_have_the_usage_and_the_quota_of_each_pool(cluster):
     cluster.run_cli("pool", "set", "default", "--quota=1MiB")
     wait_until(lambda: sum_metric("pool_full") == 1, "the pool to be full")
     assert sum_metric("pool_quota_bytes") == 1 << 20
+
+
+def test_witnesses_are_unconfirmed_without_a_monitor_and_the_nodes(start_cluster):
+    cluster = start_cluster(node_count=3)
+    absent_monitor, *monitors = cluster.monitors
+    cluster.kill_daemons(cluster.nodes)
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 0, "the nodes to be down")
+    cluster.kill_daemons([absent_monitor])
+    wait_until(lambda: b"the change is in effect" in cluster.run_cli(
+        "node", "lost", 0, "--accept-data-loss", expected_exit_code=ExitCode.UNAVAILABLE).stderr,
+        "the unconfirmed change")
+    assert not any(cluster.read_metric(monitor, "witnesses_confirmed") for monitor in monitors)
+    cluster.start_daemons([absent_monitor])
+    cluster.wait_for_confirmed_witnesses()
 
 
 def test_metrics_count_client_requests(cluster):

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 from harness.load import Load
-from harness.processes import BUILD_DIRECTORY, ExitCode, run_command
+from harness.processes import BUILD_DIRECTORY, ExitCode
 
 # Reads the key once for each line of input, and keeps its map in between.
 READER_PROGRAM = """
@@ -25,10 +25,7 @@ def read_key(reader):
 
 
 def count_error_replies(cluster, node):
-    lines = run_command(*cluster.get_command_prefix(node), "curl", "--silent", "--noproxy", "*",
-                        f"http://{cluster.get_metrics_address(node)}/metrics").stdout.splitlines()
-    return sum(float(line.split()[-1]) for line in lines
-               if line.startswith(b"reckon_node_request_errors_total"))
+    return cluster.read_metric(node, "reckon_node_request_errors_total")
 
 
 def test_isolated_replica_refuses_reads_after_an_overwrite(start_routed_cluster):

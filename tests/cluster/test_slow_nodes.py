@@ -1,39 +1,17 @@
 """A node that often waits for a CPU leaves the replica sets, and returns."""
 
+import itertools
 import os
-import signal
-import threading
-import time
-from contextlib import contextmanager
 
 from harness.load import Load
 from harness.processes import wait_until
-
-
-@contextmanager
-def stall_process(pid):
-    """Stops the process for three quarters of the time, 60 ms at a time."""
-    is_finished = threading.Event()
-
-    def repeat_stalls():
-        while not is_finished.wait(0.02):
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(0.06)
-            os.kill(pid, signal.SIGCONT)
-
-    thread = threading.Thread(target=repeat_stalls)
-    thread.start()
-    try:
-        yield
-    finally:
-        is_finished.set()
-        thread.join()
+from harness.stalls import stall_repeatedly
 
 
 def test_stalled_node_is_reported_as_slow_and_returns(start_cluster):
     cluster = start_cluster("--set=monitor.initial_slow_period=2s", monitor_count=1)
     load = Load(cluster, rate=300)
-    with stall_process(cluster.get_pid(cluster.nodes[0])):
+    with stall_repeatedly(itertools.repeat(cluster.get_pid(cluster.nodes[0])), os.kill):
         wait_until(lambda: cluster.query_json("node", "show", 0)["slow"], "node 0 to be slow")
         load.wait_for_writes()
         status = cluster.wait_until_healthy()

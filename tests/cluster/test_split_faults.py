@@ -46,13 +46,26 @@ def check_deletion_frees_space(cluster, replica_count):
         # A survey makes the primaries list the garbage that predates their activations.
         cluster.run_cli("node", "ok-to-stop", *(node.id for node in cluster.nodes),
                         expected_exit_code=None)
-        record_count, data_bytes = cluster.sum_node_metrics("reckon_store_objects",
-                                                            "reckon_store_data_bytes")
+        record_count = cluster.sum_node_metric("reckon_store_objects")
+        data_bytes = cluster.sum_node_metric("reckon_store_data_bytes")
         print(f"{record_count=} {data_bytes=} {failed_bytes=}")
         # A record may have both its replicas and its shards.
         return data_bytes <= (replica_count + 2) * failed_bytes + MAX_RECEIPT_SIZE * record_count
 
     wait_until(has_freed_space, "the collection")
+
+
+def check_redundancy_and_collection(cluster, generator):
+    """Scrubs, wipes R - 1 random nodes, and finally deletes every object."""
+    cluster.check_scrub()
+    replica_count = cluster.get_pool()["replica_count"]
+    nodes = generator.sample(cluster.nodes, replica_count - 1)
+    cluster.kill_daemons(nodes)
+    cluster.wipe_directories(nodes)
+    cluster.run_static_action("check")
+    cluster.start_daemons(nodes)
+    cluster.wait_until_healthy()
+    check_deletion_frees_space(cluster, replica_count)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
@@ -74,16 +87,7 @@ def test_growing_pool_loses_and_leaks_nothing(start_routed_cluster, seed):
     load.stop_and_check()
     stop_and_check(cluster, audit)
     stop_watch()
-    cluster.check_scrub()
-
-    replica_count = cluster.get_pool()["replica_count"]
-    nodes = injector.random.sample(cluster.nodes, replica_count - 1)
-    cluster.kill_daemons(nodes)
-    cluster.wipe_directories(nodes)
-    cluster.run_static_action("check")
-    cluster.start_daemons(nodes)
-    cluster.wait_until_healthy()
-    check_deletion_frees_space(cluster, replica_count)
+    check_redundancy_and_collection(cluster, injector.random)
 
 
 STAT_A, STAT_B = [1, 0, "", "time"], [2, 0, "", "time"]

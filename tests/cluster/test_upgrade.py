@@ -155,6 +155,8 @@ def check_clients(cluster, gateways, stored_objects):
 
 def start_released_cluster(start_cluster, program, *arguments, **options):
     class ReleasedCluster(LocalCluster):
+        reports_witnesses = False
+
         def run_launcher(self, subcommand, *arguments):
             run_command(program, "cluster", subcommand, "--dir", self.directory, *arguments)
 

@@ -27,6 +27,9 @@ class Cluster(ExitStack):
     Subclasses define create(), start_daemons(), kill_daemons() and get_pid().
     """
 
+    # Whether create() starts monitors that have the metric of wait_for_confirmed_witnesses().
+    reports_witnesses = True
+
     def __init__(self, directory: Path, monitor_count: int, node_count: int) -> None:
         super().__init__()
         self.directory = directory
@@ -129,6 +132,11 @@ class Cluster(ExitStack):
             and status["pgs"]["healthy"] == status["pgs"]["total"],
             "full health",
         )
+
+    def wait_for_confirmed_witnesses(self) -> None:
+        """Until then, an admin command without one monitor and one new node exits with 5."""
+        wait_until(lambda: any(self.read_metric(monitor, "reckon_cluster_witnesses_confirmed")
+                               for monitor in self.monitors), "the confirmation of the witnesses")
 
     def check_no_crash(self) -> None:
         for path in (self.directory / "logs").iterdir():

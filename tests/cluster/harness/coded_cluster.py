@@ -55,11 +55,8 @@ class CodedCluster(RoutedCluster):
         command = [*self.get_python_command("load"), "-c", READ_POOL_SCRIPT, self.config_path]
         return json.loads(run_command(*command).stdout)
 
-    def count_shards(self, node):
-        script = ("import sys; from harness.metrics import read_metric;"
-                  "print(read_metric(sys.argv[1], 'reckon_store_shards'))")
-        command = [*self.get_python_command(node), "-c", script, self.get_metrics_address(node)]
-        return float(run_command(*command).stdout)
+    def sum_node_metric(self, name):
+        return sum(self.read_metric(node, name) for node in self.nodes)
 
     def wait_until_coded(self, object_sizes):
         """Waits until the nodes have every shard of these objects, and no other."""
@@ -74,7 +71,7 @@ class CodedCluster(RoutedCluster):
             # A survey makes the primaries list the garbage that predates their activations.
             self.run_cli("node", "ok-to-stop", *(node.id for node in self.nodes),
                          expected_exit_code=None)
-            return sum(map(self.count_shards, self.nodes)) == shard_count
+            return self.sum_node_metric("reckon_store_shards") == shard_count
 
         wait_until(has_shard_count, f"exactly {shard_count} shards")
 

@@ -68,14 +68,6 @@ class GrowingCluster(CodedCluster):
         wait_until(has_reached_targets, "the pool's target pg and replica counts")
         self.wait_until_healthy()
 
-    def sum_node_metrics(self, *names):
-        script = ("import sys; from harness.metrics import read_metric;"
-                  "print(*(read_metric(sys.argv[1], name) for name in sys.argv[2:]))")
-        outputs = [run_command(*self.get_python_command(node), "-c", script,
-                               self.get_metrics_address(node), *names).stdout
-                   for node in self.nodes]
-        return [sum(map(float, values)) for values in zip(*map(bytes.split, outputs))]
-
     def get_static_command(self, action):
         return [*self.get_python_command("load"),
                 Path(__file__).parents[2] / "audit/static_objects.py", action, self.config_path,

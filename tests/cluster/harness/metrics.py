@@ -14,7 +14,11 @@ def fetch_path(address: str, path: str, method: str = "GET") -> tuple[int, str]:
         return response.status, response.read().decode()
 
 
-def read_metric(address: str, name: str) -> float:
+def sum_samples(scrape: str, name: str) -> float:
     """Returns the sum of the samples whose name and labels contain `name`."""
-    lines = fetch_path(address, "/metrics")[1].splitlines()
-    return sum(float(line.split()[-1]) for line in lines if name in line and line[0] != "#")
+    return sum(float(line.split()[-1]) for line in scrape.splitlines()
+               if name in line and line[0] != "#")
+
+
+def read_metric(address: str, name: str) -> float:
+    return sum_samples(fetch_path(address, "/metrics")[1], name)

@@ -4,6 +4,7 @@ import signal
 from subprocess import Popen
 
 from harness.cluster import Cluster, Daemon
+from harness.metrics import sum_samples
 from harness.network import Network
 from harness.processes import RECKON, TIMEOUT_S, run_command, start_process
 
@@ -46,6 +47,11 @@ class RoutedCluster(Cluster):
 
     def get_pid(self, daemon: Daemon) -> int:
         return self.get_process(daemon).pid
+
+    def read_metric(self, daemon: Daemon, name: str) -> float:
+        result = run_command(*self.get_command_prefix(daemon), "curl", "--silent", "--noproxy", "*",
+                             f"http://{self.get_metrics_address(daemon)}/metrics")
+        return sum_samples(result.stdout.decode(), name)
 
     def get_rack(self, node):
         return f"rack{node.id % RACK_COUNT}"
