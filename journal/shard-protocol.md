@@ -67,6 +67,7 @@ expiry and chunks, and carries the table, which each member keeps.
 1. All R members (`PEER_IN_VOTE`), each with the history since the key's row (`HISTORY_IN_VOTE`) and a watermark at or above the shard's version
    (`WATERMARK_IN_VOTE`), confirm that the version is not current, or has a locator with another content hash.
    The shards of a current version are never garbage, even without a locator (`KEEPING_CURRENT_VERSION`).
+   Each syncs its log before it answers ([OPS-82](bugs/OPS-82.md)).
 2. Erase the shard by its `ShardId`. A write that arrives later is garbage for the next pass.
 
 **Repair** needs no vote. It follows a digest that differs: list the slot, and compare it with the locators. Mark the slot incomplete if it

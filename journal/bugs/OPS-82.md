@@ -1,4 +1,4 @@
-# OPS-82: `node lost` overlooks the shards of a pg that cannot peer
+# OPS-82: `node lost` overlooked the shards of a pg that cannot peer
 
 **Found by.** The simulator, in 3 of 9,700 coded seeds, four fifths of them with splits.
 
@@ -14,13 +14,15 @@
 A review found two gaps in that fix. The restart of a former holder during the survey did not fail the command.
 And a member whose index rebuild had lost rows won by its watermark, which hid those locators; its claims must now reach the watermark.
 
-**State.** Partly fixed: 2 of the next 7,000 seeds were refused too, which is no measurably lower rate. Two causes remain open. Both refuse the command, and neither loses data.
+2 of the next 7,000 seeds were refused too, which was no measurably lower rate. There were two further causes.
 
-1. **A pending locator of the sibling.** Both children of a split inherit the parent's pending entries. `StoreReporter` answers `SummarizeReplicasRequest` without a map, so
-   it counts a pending locator in both. The child that does not own the key then has more locators than shards, and `assess_shard_set` calls every slot incomplete.
-   This is the cause of `--seed 41015651 --coded --splits --deployment-faults` at 4cce3541: the upper child has no shard and no indexed locator, and counts the one at sequence number 36.
-   That seed was first attributed to the next cause, wrongly. The handler needs the node's map.
-2. **A watermark that every surviving member has lost.** They still have the locator of a deleted object whose shards are collected, and the same count fails.
-   The test has no grace period before the collection, and delays the members' syncs. The default period is 10 s. No seed is known to have this cause.
+1. **A pending locator of the sibling.** Both children of a split inherit the parent's pending entries. `StoreReporter` answered `SummarizeReplicasRequest` without a map, so
+   it counted a pending locator in both. The child that does not own the key then had more locators than shards, and `assess_shard_set` called every slot incomplete.
+   This was the cause of `--seed 41015651 --coded --splits --deployment-faults` at 4cce3541, which was first attributed to the next cause, wrongly.
+   The handler now has the node's map. The comparison of listings had the same fault, which the count had hidden.
+2. **A watermark that every surviving member has lost.** They still had the locator of a deleted object whose shards were collected, and the same count failed.
+   No seed is known to have this cause. A member now syncs its log before it votes for an erasure of shards, so the count is a valid lower bound.
+   Dropping the count instead would have accepted a locator without any shard on the evidence of a pending entry, which peering may discard.
 
-**Tests.** `BlockedChild.*`, `SlotsWithoutPrimary.*` and `ShardRetirement.PartlyCollected*`. `LostPrimaryOfACodedPg.*` has an expected failure and a passing control for each open cause.
+**Tests.** `BlockedChild.*`, `SlotsWithoutPrimary.*`, `ShardRetirement.PartlyCollected*` and `LostPrimaryOfACodedPg.*`. The test of the lost watermark waited for the erasure
+while the syncs were delayed. It now expects that none happens.

@@ -118,11 +118,12 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   FeatureLevelFile feature_level_{scheduler_, messenger_, file_system_};
   WitnessFile witness_;
   MapFile map_file_{scheduler_, file_system_};
-  StoreReporter store_reporter_{options_, scheduler_, messenger_, store_, witness_, map_file_};
   SelfTest self_test_;
   StallMeter stall_meter_{scheduler_};
   MonitorClient monitors_;
   MapFollower maps_;
+  StoreReporter store_reporter_{options_, scheduler_, messenger_, store_,
+                                witness_, map_file_,  maps_};
   HeartbeatSender heartbeats_;
   ClientService clients_;
   DatagramService datagrams_{options_, messenger_, maps_, clock_, keys_};

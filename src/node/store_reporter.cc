@@ -110,7 +110,8 @@ Task<void> summarize_shard_sets(Store& store, std::vector<PgId> sets,
 }  // namespace
 
 StoreReporter::StoreReporter(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
-                             Store& store, WitnessFile& witness, MapFile& map_file)
+                             Store& store, WitnessFile& witness, MapFile& map_file,
+                             const MapFollower& maps)
     : options_(options),
       scheduler_(scheduler),
       messenger_(messenger),
@@ -119,9 +120,11 @@ StoreReporter::StoreReporter(const NodeOptions& options, Scheduler& scheduler, M
       map_file_(map_file),
       process_nonce_(scheduler.generate_random()) {
   messenger.register_handler<SummarizeReplicasRequest>(
-      {Role::Monitor}, [&store](const SummarizeReplicasRequest& request, const auto& responder) {
-        responder.send_reply({store.get_store_id(), summarize_replicas(store, request.pgs, nullptr,
-                                                                       /*may_block=*/false)});
+      {Role::Monitor},
+      [&store, &maps](const SummarizeReplicasRequest& request, const auto& responder) {
+        responder.send_reply(
+            {store.get_store_id(), summarize_replicas(store, request.pgs, maps.get_map().get(),
+                                                      /*may_block=*/false)});
       });
   messenger.register_handler<SummarizeShardSetsRequest>(
       {Role::Monitor}, [this](SummarizeShardSetsRequest request, const auto& responder) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/map_file.h"
+#include "node/map_follower.h"
 #include "node/node_options.h"
 #include "node/witness_file.h"
 #include "protocol/rebuild.h"
@@ -11,7 +12,7 @@ namespace reckon {
 class StoreReporter {
  public:
   StoreReporter(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
-                Store& store, WitnessFile& witness, MapFile& map_file);
+                Store& store, WitnessFile& witness, MapFile& map_file, const MapFollower& maps);
 
   void start_reports();
   // Must precede any change to the store, because a rebuild relies on what was reported.

@@ -1,6 +1,7 @@
 #include "pg/coding/shard_set_comparison.h"
 
 #include "common/event_counter.h"
+#include "pg/context/layout_check.h"
 #include "pg/holders/version_scan.h"
 
 namespace reckon {
@@ -14,11 +15,14 @@ struct ComparedLocator {
 
 using ComparedLocators = std::map<ShardId, ComparedLocator>;
 
-Task<ComparedLocators> list_locators(Store& store, PgId pg, bool has_whole_history) {
+Task<ComparedLocators> list_locators(PgContext& context, PgId pg, bool has_whole_history) {
+  Store& store = context.store;
   ComparedLocators locators;
   std::set<std::string> pending_keys;
   for (const LogEntry& entry : std::views::reverse(store.get_replica(pg).pending)) {
     if (entry.outcome != MutationOutcome::Applied) continue;
+    // Both children of a split inherit all pending entries.
+    if (!is_key_in_pg(*context.map, pg, entry.object.key)) continue;
     const bool is_latest = pending_keys.insert(entry.object.key).second;
     if (!entry.object.info.is_coded()) continue;
     locators[ShardId::from_locator(entry.object.info)] = {!has_whole_history || !is_latest};
@@ -80,7 +84,8 @@ Task<Result<CompareShardSetsRequest::Reply>> compare_shard_sets(PgContext& conte
   RECKON_CO_RETURN_IF_ERROR(table);
   Store& store = context.store;
   const RangeSet claims = store.get_replica(request.pg).claims;
-  ComparedLocators locators = co_await list_locators(store, request.pg, request.has_whole_history);
+  ComparedLocators locators =
+      co_await list_locators(context, request.pg, request.has_whole_history);
   const ReplicaState& replica = store.get_replica(request.pg);
   if (store.get_store_id() != request.store_id || replica.get_end() == 0 ||
       !replica.claims.contains(claims)) {

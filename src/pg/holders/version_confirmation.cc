@@ -239,6 +239,12 @@ Task<bool> evaluate_coding_check(PgContext& context, const PgView& view, const C
   co_return co_await are_shards_garbage(context, view, check.garbage_shards);
 }
 
+// Only the encoder's checks name a sequence number.
+bool permits_shard_erasure(const VersionCheck& check) {
+  return check.coding && (!check.coding->garbage_shards.empty() ||
+                          (!check.versions.empty() && check.versions.front().sequence == 0));
+}
+
 Task<MemberVote> vote_on_check(PgContext& context, VersionCheck check) {
   if (is_needed_by_reader(context, check)) co_return MemberVote::Refused;
   if (check.coding) {
@@ -273,6 +279,7 @@ Task<MemberVote> vote_within_layout(PgContext& context, VersionCheck check) {
 
 Task<ConfirmVersionsRequest::Reply> confirm_versions(PgContext& context,
                                                      ConfirmVersionsRequest request) {
+  const bool needs_sync = std::ranges::any_of(request.checks, permits_shard_erasure);
   TaskScope tasks;
   std::vector<Future<MemberVote>> results;
   results.reserve(request.checks.size());
@@ -284,6 +291,13 @@ Task<ConfirmVersionsRequest::Reply> confirm_versions(PgContext& context,
     const MemberVote vote = co_await results[index];
     if (vote == MemberVote::Confirmed) reply.confirmed_indexes.insert(index);
     if (vote == MemberVote::Abstained) reply.abstained_indexes.insert(index);
+  }
+  // A power loss must not undo the watermark that has replaced a locator. Without an active
+  // primary, its erased shards would then seem lost.
+  if (needs_sync && !reply.confirmed_indexes.empty()) {
+    const Future<> sync;
+    context.store.sync_changes(sync.get_callback());
+    co_await sync;
   }
   co_return reply;
 }

@@ -6,7 +6,6 @@
 #include "simulation/runtime/outcome_name.h"
 #include "simulation/scenarios/coding_scenario.h"
 #include "simulation/scenarios/split_scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -223,16 +222,18 @@ class LostPrimaryOfACodedPg : public SplitScenario<Scenario> {
   }
 
   // Returns the sequence number of the deletion, whose watermark `b` and `c` have not synced.
-  Sequence delete_and_collect_value() {
+  Sequence delete_value_without_sync() {
     put_coded_value(lower_key);
     cluster.wait_until(check_shard_convergence);
     FrameHold& notices = holds.hold_messages<CommitNotice>();
+    FrameHold& votes = holds.hold_messages<ConfirmVersionsRequest>();
     EXPECT_EQ(run_mutation(a, make_delete(lower_key)), "applied");
     for (SimulatedNode& node : Nodes{b, c}) {
       node.get_disk().get_options().enqueue_sync = [] { return 1h; };
     }
     holds.release_frames(notices);
-    wait_until([&] { return count_events("pg_shard_collected") > 0; });
+    wait_for_frame(votes);
+    holds.release_frames(votes);
     cluster.run_for(100ms);
     for (SimulatedNode& node : Nodes{b, c}) node.get_disk().get_options().enqueue_sync = nullptr;
     return get_replica(a).committed;
@@ -247,6 +248,19 @@ class LostPrimaryOfACodedPg : public SplitScenario<Scenario> {
     if (splits_pool) split_at_monitors();
     start_nodes({b, c});
     cluster.run_for(3s);
+  }
+
+  // The upper child inherits the pending locator of `lower_key`, but none of its shards.
+  void block_peering_with_pending_locator() {
+    holds.hold_messages<CommitNotice>();
+    put_coded_value(lower_key);
+    const Sequence locator_sequence = get_replica(a).committed;
+    block_peering(/*splits_pool=*/true);
+    for (const SimulatedNode& node : Nodes{b, c}) {
+      const ReplicaState& replica = node.get_store()->get_replica(upper);
+      ASSERT_LT(replica.committed, locator_sequence);
+      ASSERT_GE(replica.get_end(), locator_sequence);
+    }
   }
 
   // Returns false if the command demands --accept-data-loss. Then restarts `a`, and checks a read.
@@ -274,19 +288,19 @@ TEST_F(LostPrimaryOfACodedPg, IsAcceptedAfterASplitWithACommittedLocator) {
   EXPECT_TRUE(try_declare_primary_lost());
 }
 
-// The upper child inherits the pending locator of `lower_key`, but none of its shards.
+// OPS-82.
 TEST_F(LostPrimaryOfACodedPg, IsAcceptedAfterASplitWithAPendingLocator) {
-  holds.hold_messages<CommitNotice>();
-  put_coded_value(lower_key);
-  const Sequence locator_sequence = get_replica(a).committed;
-  block_peering(/*splits_pool=*/true);
-  for (const SimulatedNode& node : Nodes{b, c}) {
-    const ReplicaState& replica = node.get_store()->get_replica(upper);
-    ASSERT_LT(replica.committed, locator_sequence);
-    ASSERT_GE(replica.get_end(), locator_sequence);
-  }
-  const bool is_accepted = try_declare_primary_lost();
-  expect_known_bug("OPS-82", [&] { EXPECT_TRUE(is_accepted); });
+  block_peering_with_pending_locator();
+  EXPECT_TRUE(try_declare_primary_lost());
+}
+
+// The uncollected shards of `upper_key` make the digests differ, so a replica lists its locators.
+TEST_F(LostPrimaryOfACodedPg, IsAcceptedAfterASplitWithAPendingLocatorAndUncollectedShards) {
+  get_pg_host(a).get_context().options.chunk_grace_period = 1h;
+  put_coded_value(upper_key);
+  block_peering_with_pending_locator();
+  EXPECT_TRUE(try_declare_primary_lost());
+  EXPECT_GT(count_events("pg_shard_sets_compared"), 0);
 }
 
 TEST_F(LostPrimaryOfACodedPg, IsAcceptedAfterACollectionWithASyncedWatermark) {
@@ -300,13 +314,14 @@ TEST_F(LostPrimaryOfACodedPg, IsAcceptedAfterACollectionWithASyncedWatermark) {
   EXPECT_TRUE(try_declare_primary_lost());
 }
 
+// OPS-82. The vote for the collection waits for the members' syncs.
 TEST_F(LostPrimaryOfACodedPg, IsAcceptedDuringACollectionWithALostWatermark) {
-  const Sequence deletion_sequence = delete_and_collect_value();
+  const Sequence deletion_sequence = delete_value_without_sync();
+  EXPECT_EQ(count_events("pg_shard_collected"), 0);
   block_peering();
   ASSERT_LT(get_replica(b).committed, deletion_sequence);
   ASSERT_LT(get_replica(c).committed, deletion_sequence);
-  const bool is_accepted = try_declare_primary_lost();
-  expect_known_bug("OPS-82", [&] { EXPECT_TRUE(is_accepted); });
+  EXPECT_TRUE(try_declare_primary_lost());
 }
 
 }  // namespace
