@@ -83,5 +83,5 @@ patch or source file had changed, and the one new mutation was detected at 6f3b2
 | `minority-monitor-is-current` | The clients of the scenario now find the majority without that rule. | A unit test of the choice of a relay |
 | `stage-requires-recorded-floor` | Its test at feature level 3 was removed with that level. | A test in which the stage carries the request rows |
 
-`shard-digest-overtakes-drop` was detected in only one of two runs. Its test needs an index row that is not cached, and the replay probably loads that row's block at times.
+`shard-digest-overtakes-drop` was detected in only one of two runs. Its test needed a RocksDB row that was not cached after a restart. It now runs on the simulated disk, with an index that delays each prefetch.
 `tracker-ignores-depleted-zones` needs `RC_PARAMS=noshrink=1`, or its test runs for over 15 minutes.

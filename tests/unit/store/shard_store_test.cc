@@ -153,22 +153,6 @@ TEST_F(ShardStoreTest, ExtractionTakesNeitherAShardNorALocatorForTheObject) {
   EXPECT_TRUE(has_error_code(extractor.read_object(locator.key), ErrorCode::Corrupt));
 }
 
-// After a restart the erasure waits for its index row, and the drop waits behind it.
-TEST(ShardOrder, DigestCountsNoShardOfADropThatStartedEarlier) {
-  DiskStoreHarness harness(DiskBackend::Threads);
-  ASSERT_TRUE(harness.restart_store());
-  for (Sequence version = 1; version <= 100; ++version) {
-    ASSERT_TRUE(harness.run_task(harness.get_store().get_shards().write_shard(
-        kTestSet, make_test_shard(kTestSet, {version, 7}, 3000))));
-  }
-  ASSERT_TRUE(harness.restart_store());
-  ShardStore& shards = harness.get_store().get_shards();
-  TaskScope tasks;
-  tasks.spawn(shards.erase_shard(kTestSet, {2, 7}));
-  tasks.spawn(shards.drop_set(kTestSet));
-  EXPECT_EQ(harness.run_task(shards.fetch_contents(kTestSet)), ShardSetContents());
-}
-
 // With a true parameter, the migration after a split takes the place of the scrub.
 class ShardIndexDamage : public testing::TestWithParam<bool> {};
 
