@@ -183,7 +183,7 @@ Up to 6f3b2b14, apart from new tests and comments:
 | Stricter | `RackRepairLoad.*`, `LostSplit.*`, `ShardReturn.OneNode*`, `test_erasure_faults.py` | A further assertion, or a sound order of two |
 | As strict | `test_btrfs_free_space.py`, `test_full_disk_repair.py`, `test_format_fixtures.py`, `test_lost_pg.py`, `test_operations.py`, `test_operator_reports.py`, `test_request_tracing.py`, `test_s3_clients.py`, `test_s3_cors.py`, `test_s3_downloads.py`, the wait for ports | The set-up has no race, or the test waits for the same result. |
 | Looser, within the promise | The simulator's `map_slice_interval` | Runs with 32 pgs take at most 5 ms to place one. P9 covers cores that take about 4 us. No draw changed; see [SVC-1](bugs/SVC-1.md). |
-| Looser, with an expected failure | The last step of `test_upgrade.py`'s conversion | It waits for `ok-to-stop`, because health is `ok` too early ([OPS-81](bugs/OPS-81.md)). |
+| Restored | The last step of `test_upgrade.py`'s conversion | It waited for `ok-to-stop` until [OPS-81](bugs/OPS-81.md) was fixed. |
 | Looser | `test_deletes_free_space_at_the_quota` | It waits until the node has found the limit, and retries its last put. A client that fills the disk before that is no longer tested. |
 | Looser | The quota of `test_split.py` | Puts repeat until one is refused, so nothing bounds the delay. |
 | Looser in time | `test_s3_restarts.py`, two tests of `test_s3_connections.py`, `test_full_disk.py` | Timeouts of 60 s. The first no longer bounds the interval of the file of commit times, and the last deletes with a fresh segment's blocks. |

@@ -30,7 +30,7 @@ Beside Ceph, Reckon takes a tenth more space, and repairs a rack in an eighth of
 
 | Check | Result |
 |---|---|
-| 16,700 coded seeds, four fifths with splits and three fifths with deployment faults; a quarter of all seeds have zones | No loss, wrong answer or leak. Five refusals of `node lost` ([OPS-82](bugs/OPS-82.md)). Three misses of P9 before [CLIENT-50](bugs/CLIENT-50.md) was fixed. |
+| 16,700 coded seeds, four fifths with splits and three fifths with deployment faults; a quarter of all seeds have zones | No loss, wrong answer or leak. Five refusals of `node lost`, since fixed ([OPS-82](bugs/OPS-82.md)). Three misses of P9 before [CLIENT-50](bugs/CLIENT-50.md) was fixed. |
 | About 50 further seeds at 4cce3541 | `--seed 41016721 --lasting-faults 1 --coded --splits` misses P9; see below. |
 | Eight mutations of `pg reset`, the collection and the survey | All detected |
 | `test_random_faults_lose_and_leak_no_shard`, 6 seeds of 3 rounds | Passed |
@@ -40,4 +40,4 @@ That seed's shard reads take 5 ms. The check allows 5 s for a put, a stat and a 
 and tries both unreachable members first. A silent cache node then takes 1 s, which leaves 159 ms. With the shorter cache timeout of CLIENT-51 applied to that read alone, the client retries an unreachable member, and the check still fails.
 No single operation had 5 s. This is open, and has no scripted test.
 
-Status counts the slots of an old disk for a second or two ([OPS-81](bugs/OPS-81.md)). All four steps of the work are built.
+All four steps of the work are built.

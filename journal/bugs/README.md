@@ -86,8 +86,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [OPS-61](OPS-61.md) | Fixed | `node drain --cancel` was refused for a half full node |
 | [OPS-70](OPS-70.md) | Fixed | `cluster stop` exited 0 beside daemons that it could not identify |
 | [OPS-80](OPS-80.md) | Fixed | `node lost` counts the garbage of old disks |
-| [OPS-81](OPS-81.md) | Open | Status counts the slots of an old disk until they are compared |
-| [OPS-82](OPS-82.md) | Partly fixed | `node lost` overlooks the shards of a pg that cannot peer |
+| [OPS-81](OPS-81.md) | Fixed in 0.5 | Status counted the slots of an old disk until they were compared |
+| [OPS-82](OPS-82.md) | Fixed in 0.5 | `node lost` overlooked the shards of a pg that cannot peer |
 | [OPS-83](OPS-83.md) | Open | A pg that loses its history during a move cannot be reset |
 | [REC-1](REC-1.md) | Fixed | A lost substitute's copies were never rebuilt |
 | [REC-2](REC-2.md) | Fixed | A quota blocked disputes and `scrub restore` |

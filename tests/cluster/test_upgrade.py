@@ -16,7 +16,6 @@ from harness.load import Load
 from harness.local_cluster import LocalCluster
 from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
 from test_erasure_coding import MIB, enable_coding, wait_until_coded
-from test_erasure_commands import wait_for_success
 from test_erasure_faults import restore_directories, save_directories
 from test_format_fixtures import RestoredCluster, check_objects
 from test_split import get_pool, wait_for_pg_count
@@ -460,9 +459,6 @@ def test_pool_of_the_previous_release_converts_to_zones_and_coding_and_splits(st
     restore_directories(cluster, cluster.nodes[:1])
     cluster.start_daemons(cluster.nodes[:1])
     cluster.wait_until_healthy()
-    # Status counts the old disk's slots until the primaries have compared them (OPS-81). This needs
-    # all five other shards of each pg that has three in the zone.
-    wait_for_success(cluster, "node", "ok-to-stop", 1, 4)
     cluster.kill_daemons(cluster.nodes[1::3])
     run_static_action(RECKON, "check")
     assert cluster.get_object("upload") == part

@@ -15,8 +15,6 @@ constexpr size_t kSlotSurveyPageSize = 512;
 // For a scan of one pg's index and a listing of its shard sets.
 constexpr Duration kSetComparisonTimeout = 10s;
 
-using PgsByNode = std::map<NodeId, std::vector<PgId>>;
-
 // Merges the node's replies for the pages of `pgs` into `replies`, until one fails.
 template <typename Request>
 Task<void> query_node(const MonitorContext& context, Destination node, std::vector<PgId> pgs,
@@ -48,10 +46,9 @@ Task<typename Request::Reply> query_nodes(const MonitorContext& context, const C
 PgsByNode group_pgs_by_primary(const CopySurvey& survey) {
   PgsByNode pgs_by_primary;
   for (const auto& [pg, table] : survey.slot_tables) {
-    const std::vector<Member>& members = survey.records.at(pg).get_latest_activation().members;
-    if (members.empty() || !is_store_up(*survey.map, members[0].node_id, members[0].store_id))
-      continue;
-    pgs_by_primary[members[0].node_id].push_back(pg);
+    if (const std::optional<NodeId> primary = find_up_primary(*survey.map, survey.records.at(pg))) {
+      pgs_by_primary[*primary].push_back(pg);
+    }
   }
   return pgs_by_primary;
 }
@@ -123,10 +120,22 @@ Task<void> compare_on_node(const MonitorContext& context, CopySurvey& survey, No
 
 }  // namespace
 
+std::optional<NodeId> find_up_primary(const ClusterMap& map, const PgRecord& record) {
+  const std::vector<Member>& members = record.get_latest_activation().members;
+  if (members.empty() || !is_store_up(map, members[0].node_id, members[0].store_id)) {
+    return std::nullopt;
+  }
+  return members[0].node_id;
+}
+
+Task<SurveySlotsRequest::Reply> query_primaries(const MonitorContext& context,
+                                                const ClusterMap& map, PgsByNode pgs_by_primary) {
+  return query_nodes<SurveySlotsRequest>(context, map, std::move(pgs_by_primary));
+}
+
 Task<void> survey_slots(const MonitorContext& context, CopySurvey& survey) {
   const ClusterMap& map = *survey.map;
-  auto surveys =
-      co_await query_nodes<SurveySlotsRequest>(context, map, group_pgs_by_primary(survey));
+  auto surveys = co_await query_primaries(context, map, group_pgs_by_primary(survey));
   std::vector<PgId> unsurveyed_pgs;
   for (const PgId pg : std::views::keys(survey.slot_tables)) {
     if (surveys[pg].intact_slots.empty() && survey.locators.contains(pg))

@@ -293,6 +293,7 @@ Task<Result<ClusterStatus>> StatusService::handle_request(GetStatusRequest reque
 
 Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_time) {
   co_await wait_for_reports(arrival_time);
+  co_await restarted_holders_.survey_primaries(ScanPriority::Foreground);
   RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   const MapPointer map = context_.state.get_map();
   ClusterStatus status = co_await assess_cluster(map, ScanPriority::Foreground);
@@ -306,9 +307,15 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
                        .usage = sum_usage(*map, liveness_.get_detector()),
                        .settings = context_.state.get_settings()};
   const std::vector<std::string> node_warnings = list_node_warnings(*map);
-  status.pgs = co_await summarize_pgs(map, priority, status.waiting_substitutes);
+  std::set<NodeId> uncompared_nodes;
+  status.pgs = co_await summarize_pgs(map, priority, status.waiting_substitutes, uncompared_nodes);
 
   status.warnings = list_pg_warnings(status.pgs);
+  if (!uncompared_nodes.empty()) {
+    status.warnings.push_back(
+        fmt::format("{} restarted, and some shards there count only once they have been compared",
+                    format_node_ids(uncompared_nodes)));
+  }
   if (!status.waiting_substitutes.empty()) {
     status.warnings.push_back(describe_waiting_substitutes(status.waiting_substitutes));
   }
@@ -452,19 +459,29 @@ Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& re
 Task<void> StatusService::refresh_summary() {
   while (true) {
     co_await wait_for_reports(context_.scheduler.get_time());
+    co_await restarted_holders_.survey_primaries(ScanPriority::Background);
     recent_status_ = co_await assess_cluster(context_.state.get_map(), ScanPriority::Background);
     co_await sleep_for(context_.scheduler, context_.options.statistics_interval);
   }
 }
 
 Task<PgSummary> StatusService::summarize_pgs(MapPointer map, ScanPriority priority,
-                                             std::set<NodeId>& waiting_substitutes) {
+                                             std::set<NodeId>& waiting_substitutes,
+                                             std::set<NodeId>& uncompared_nodes) {
   PgSummary summary;
   const auto add_pg = [&](PgId pg, const PgRecord& record) {
     const ClusterMap& current_map = *context_.state.get_map();
     const uint64_t peering_count = summary.get_count(PgState::Peering);
-    add_pg_to_summary(summary, current_map, pg, record, observe_pg(current_map, pg, record),
-                      context_.state.get_slot_tables().find_table(pg));
+    const SlotTable* const table = context_.state.get_slot_tables().find_table(pg);
+    PgObservation observation = observe_pg(current_map, pg, record);
+    // No locator commits before the first writable activation.
+    if (table != nullptr && !record.writable.members.empty()) {
+      for (const NodeId id : restarted_holders_.list_uncompared_nodes(current_map, pg, *table)) {
+        uncompared_nodes.insert(id);
+        ++observation.uncompared_slot_count;
+      }
+    }
+    add_pg_to_summary(summary, current_map, pg, record, std::move(observation), table);
     summary.failover_count +=
         summary.get_count(PgState::Peering) > peering_count &&
         is_routine_failover(current_map, liveness_.get_detector(), pg, record);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "monitor/admin/restarted_holders.h"
 #include "monitor/admin/scan_queue.h"
 #include "monitor/liveness/liveness_service.h"
 #include "monitor/pg_records/pg_health.h"
@@ -38,9 +39,11 @@ class StatusService {
   Task<Result<PgSummary>> preview_stop(const PreviewStopRequest& request);
 
   Task<void> refresh_summary();
-  // Adds to `waiting_substitutes` those whose lack of space delays the release of a holder.
+  // Adds to `waiting_substitutes` those whose lack of space delays the release of a holder, and to
+  // `uncompared_nodes` those of RestartedHolders::list_uncompared_nodes().
   Task<PgSummary> summarize_pgs(MapPointer map, ScanPriority priority,
-                                std::set<NodeId>& waiting_substitutes);
+                                std::set<NodeId>& waiting_substitutes,
+                                std::set<NodeId>& uncompared_nodes);
   // Returns what the latest heartbeats of the pg's current replica set say about it.
   PgObservation observe_pg(const ClusterMap& map, PgId pg, const PgRecord& record) const;
   bool is_pg_peering(PgId pg, const PgRecord& record, const std::vector<Member>& members) const;
@@ -60,6 +63,7 @@ class StatusService {
   const QuotaEnforcer& quotas_;
   const PoolSplitter& splitter_;
   const Autoscaler& autoscaler_;
+  RestartedHolders restarted_holders_{context_, liveness_.get_detector()};
   std::optional<ClusterStatus> recent_status_;
   ScanQueue<GetStatusRequest> status_scans_;
   ScanQueue<ListNodesRequest> node_list_scans_;

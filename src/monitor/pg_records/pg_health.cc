@@ -109,6 +109,11 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
       record.read_only && record.read_only->lacks_space && !observation.is_peering;
   availability.is_blocked |= !observation.unresponsive_members.empty() && !lacks_space;
   availability.needed_nodes.merge(observation.unresponsive_members);
+  // An uncompared slot is no spare one, but is no evidence of unreadable data either.
+  if (availability.spare_slot_count > 0) {
+    availability.spare_slot_count =
+        std::max(*availability.spare_slot_count - observation.uncompared_slot_count, 0);
+  }
   const uint32_t replica_count = get_replica_count(pool, pg);
   const uint32_t copy_count = availability.copy_count.value_or(replica_count);
   const PgState state = [&] {

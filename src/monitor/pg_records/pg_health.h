@@ -34,6 +34,8 @@ struct PgObservation {
   // For a preview: the change adds the first full member.
   bool gets_full_member = false;
   bool has_irreparable_object = false;
+  // The verified slots whose holders are up, but may have restarted on an old disk.
+  int uncompared_slot_count = 0;
 };
 
 // Returns the `members` that are up but block every write: one whose disk is stalled, or from which

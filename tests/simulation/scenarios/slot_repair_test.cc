@@ -2,7 +2,6 @@
 
 #include "pg/holders/version_confirmation.h"
 #include "simulation/scenarios/coding_scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -21,10 +20,39 @@ class SlotRepair : public CodingScenario {
     }
   }
 
+  ClusterStatus get_status() {
+    return cluster.wait_for(cluster.call_admin(GetStatusRequest{})).value();
+  }
+
   std::string get_warnings() {
     cluster.run_for(2s);
-    const ClusterStatus status = cluster.wait_for(cluster.call_admin(GetStatusRequest{})).value();
-    return fmt::format("{}", fmt::join(status.warnings, "; "));
+    return fmt::format("{}", fmt::join(get_status().warnings, "; "));
+  }
+
+  // Returns the time until the health is ok. The stores must then have every shard.
+  Duration wait_until_healthy() {
+    const Duration start_time = cluster.get_time();
+    while (get_status().health != Health::Ok && cluster.get_time() < start_time + 1min) {
+      cluster.run_for(20ms);
+    }
+    const Result<void> shards = check_pg_shards(cluster, pg);
+    EXPECT_TRUE(shards) << shards.error().message;
+    return cluster.get_time() - start_time;
+  }
+
+  // Returns once the map has the new process.
+  void start_outer_holder() {
+    start_nodes({outer_holder});
+    wait_until([&] { return outer_holder.get_map() != nullptr; });
+  }
+
+  void replace_leader() {
+    SimulatedMonitor& leader = *cluster.find_leader();
+    leader.crash();
+    wait_until([&] { return cluster.find_leader() != nullptr; });
+    leader.start();
+    wait_until([&] { return leader.is_voting(); });
+    cluster.run_for(1s);
   }
 
   std::set<DamagedObject> list_irreparable_objects(const SimulatedNode& node) {
@@ -179,9 +207,64 @@ TEST_F(SlotRepair, RestartedHolderCountsOnlyOnceItIsCompared) {
   wait_for_frame(digests);
   cluster.run_for(2s);
   EXPECT_FALSE(survey_intact_slots().contains(outer_slot));
-  const ClusterStatus status = cluster.wait_for(cluster.call_admin(GetStatusRequest{})).value();
-  expect_known_bug("OPS-81", [&] { EXPECT_EQ(status.pgs.min_spare_slot_count, 2); });
+  const auto expect_uncounted_slot = [&] {
+    const ClusterStatus status = get_status();
+    EXPECT_EQ(status.health, Health::Degraded);
+    EXPECT_EQ(status.pgs.min_spare_slot_count, 2);
+  };
+  expect_uncounted_slot();
+  EXPECT_NE(get_warnings().find(fmt::format("node {} restarted", outer_holder.get_id())),
+            std::string::npos);
+  replace_leader();
+  expect_uncounted_slot();
   holds.release_frames(digests);
+  wait_until_healthy();
+}
+
+// The old disk has more shards than the pg has locators, as if it only had garbage.
+TEST_F(SlotRepair, SurplusOfAnOldDiskDoesNotHideAMissingShardFromTheStatus) {
+  for (const char* key : {"first", "second"}) put_coded_value(key);
+  DiskSnapshot old_disk = outer_holder.get_disk().take_snapshot();
+  for (const char* key : {"first", "second"}) {
+    ASSERT_EQ(run_mutation(a, make_delete(key)), "applied");
+  }
+  put_coded_value("key");
+  wait_for_shard_convergence();
+  outer_holder.restore_disk(std::move(old_disk));
+  start_outer_holder();
+  wait_until_healthy();
+}
+
+TEST_F(SlotRepair, PrimaryThatHasMissedARestartConfirmsNoSlot) {
+  DiskSnapshot old_disk = outer_holder.get_disk().take_snapshot();
+  put_coded_value("key");
+  wait_for_shard_convergence();
+  cluster.run_for(2s);
+  ASSERT_EQ(survey_intact_slots().size(), kSlotCount);
+  holds.hold_messages<DigestShardsRequest>();
+  // The leader still gets the heartbeats of `a`, and can still call it.
+  holds.hold_replies<HeartbeatRequest>({nullptr, &a});
+  holds.hold_replies<WatchMapRequest>({nullptr, &a});
+  const Epoch epoch = a.get_map()->get_epoch();
+  outer_holder.restore_disk(std::move(old_disk));
+  start_outer_holder();
+  EXPECT_EQ(get_status().pgs.min_spare_slot_count, 2);
+  EXPECT_EQ(a.get_map()->get_epoch(), epoch);
+}
+
+TEST_F(SlotRepair, HealthIsOkSoonAfterARestartAndStaysSoUnderANewLeader) {
+  put_coded_value("key");
+  crash_nodes({outer_holder});
+  start_outer_holder();
+  EXPECT_LT(wait_until_healthy(), 2 * cluster.get_options().node.pg.maintenance_interval);
+  EXPECT_EQ(count_events("pg_slots_listed"), 0);
+
+  FrameHold& surveys = holds.hold_messages<SurveySlotsRequest>();
+  EXPECT_EQ(get_status().health, Health::Ok);
+  EXPECT_EQ(surveys.frame_count, 0);
+  holds.release_frames(surveys);
+  replace_leader();
+  EXPECT_EQ(get_status().health, Health::Ok);
 }
 
 TEST_F(SlotRepair, ShardThatAScrubFindsCorruptIsWrittenAgain) {
