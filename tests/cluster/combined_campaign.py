@@ -17,6 +17,7 @@ import pytest
 
 from audit.verification import find_violations, read_records
 from harness.audit_process import start_audit, stop_and_check
+from harness.cluster import NO_STALL_MARKS
 from harness.growing_cluster import CODING_OPTIONS, GrowingCluster, GrowthFaultInjector
 from harness.load import Load
 from harness.processes import BUILD_DIRECTORY, wait_until
@@ -37,7 +38,7 @@ class StallingCluster(GrowingCluster):
     def get_extra_arguments(self, daemon):
         arguments = super().get_extra_arguments(daemon)
         if daemon.role == "monitor":
-            arguments.remove("--set=monitor.max_slow_node_percent=0")
+            arguments.remove(NO_STALL_MARKS)
             arguments.append("--set=monitor.initial_slow_period=2s")
         return arguments
 

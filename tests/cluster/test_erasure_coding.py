@@ -10,6 +10,7 @@ from contextlib import suppress
 
 import pytest
 
+from harness.cluster import NO_STALL_MARKS
 from harness.gateway import Gateway
 from harness.processes import wait_until
 
@@ -25,7 +26,8 @@ SIZES = [1000, MIN_CODED_SIZE - 1, MIN_CODED_SIZE, 700_001, MIB, 3 * MIB + 10, 5
 @pytest.fixture
 def cluster(start_cluster):
     """Each node is a rack. No cache hides a missing shard."""
-    return start_cluster("--racks=8", "--set=node.decoded_cache_size=0B", node_count=8)
+    return start_cluster("--racks=8", "--set=node.decoded_cache_size=0B", NO_STALL_MARKS,
+                         node_count=8)
 
 
 @pytest.fixture

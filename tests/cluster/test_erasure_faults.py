@@ -9,6 +9,7 @@ import time
 
 import pytest
 
+from harness.cluster import NO_STALL_MARKS
 from harness.coded_cluster import CodedCluster, CodedFaultInjector
 from harness.load import Load
 from harness.processes import wait_until
@@ -135,7 +136,7 @@ def test_remounted_disks_end_the_report_of_a_loss(start_cluster):
 
 
 def test_node_lost_counts_no_garbage_of_old_disks(start_cluster):
-    cluster = start_cluster("--racks=7", node_count=7)
+    cluster = start_cluster("--racks=7", NO_STALL_MARKS, node_count=7)
     create_coded_pool(cluster, pg_count=1)
     put_coded_objects(cluster, 4)
     members = cluster.locate_replicas("clip-0")

@@ -2,11 +2,13 @@
 
 import json
 
+from harness.cluster import NO_STALL_MARKS
 from harness.load import Load
 from harness.processes import RECKON, run_command, wait_until
 
 
-def test_added_node_receives_its_share_and_former_holders_release_it(cluster):
+def test_added_node_receives_its_share_and_former_holders_release_it(start_cluster):
+    cluster = start_cluster(NO_STALL_MARKS)
     load = Load(cluster)
     old_replicas = {key: set(cluster.locate_replicas(key)) for key in map(str, range(40))}
     for key in old_replicas:

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.cluster import NO_STALL_MARKS
 from harness.gateway import Gateway
 from harness.load import Load
 from harness.processes import ExitCode, wait_until
@@ -196,12 +197,14 @@ def test_autoscaling_is_the_default_without_a_pg_count(cluster):
     assert run_pool_command("set", "automatic", "--pgs=64") == (64, False)
 
 
-def test_new_bucket_splits_as_its_data_and_the_cluster_grow(cluster, python_client):
+def test_new_bucket_splits_as_its_data_and_the_cluster_grow(start_cluster, reckon):
+    cluster = start_cluster(NO_STALL_MARKS)
+    client = cluster.enter_context(reckon.Client(cluster.config_path))
     s3 = Gateway(cluster).create_client()
     for name in ("busy", "idle"):
         s3.create_bucket(Bucket=name)
     s3.put_object(Bucket="idle", Key="key", Body=b"value")
-    objects = put_small_objects(python_client, 2500, "busy")
+    objects = put_small_objects(client, 2500, "busy")
     wait_for_pg_count(cluster, 256, "busy")
     for index in range(3):
         cluster.add_node(f"rack{index}")
@@ -209,7 +212,7 @@ def test_new_bucket_splits_as_its_data_and_the_cluster_grow(cluster, python_clie
 
     assert get_pool(cluster, "idle")["target_pg_count"] == 32
     assert cluster.wait_until_healthy()["warnings"] == []
-    check_objects(python_client, objects, "busy")
+    check_objects(client, objects, "busy")
     assert s3.get_object(Bucket="busy", Key="key00007")["Body"].read() == objects["key00007"]
 
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.cluster import NO_STALL_MARKS
 from harness.gateway import Gateway
 from harness.processes import ExitCode, wait_until
 from test_erasure_coding import MIB, SLOT_COUNT, get_pool, sum_metric
@@ -26,8 +27,8 @@ def start_pool(start_cluster, reckon):
     """Returns a function that starts a cluster with a pool of one pg, and a client."""
     def start_pool(node_count, *pool_options):
         cluster = start_cluster(f"--racks={node_count}", "--set=node.decoded_cache_size=0B",
-                                "--set=node.purge_interval=1s",
-                                "--set=monitor.max_slow_node_percent=0", node_count=node_count)
+                                "--set=node.purge_interval=1s", NO_STALL_MARKS,
+                                node_count=node_count)
         cluster.run_cli("pool", "delete", "default")
         cluster.run_cli("pool", "create", "default", "--pgs=1", *pool_options)
         return cluster, cluster.enter_context(reckon.Client(cluster.config_path))

@@ -14,6 +14,9 @@ from harness.metrics import read_metric
 from harness.processes import INTERACTIVE_CLIENT, RECKON, run_command, start_process, wait_until
 
 CRASH_PATTERN = re.compile(r"^.*(?:assertion failed|Sanitizer|runtime error:).*$", re.MULTILINE)
+# CPU stalls of the test machine can mark a node slow. That changes the replica sets, adds a
+# warning, suspends encoding, and may leave garbage shards for ten minutes.
+NO_STALL_MARKS = "--set=monitor.max_slow_node_percent=0"
 
 
 class Daemon(namedtuple("Daemon", "role id")):

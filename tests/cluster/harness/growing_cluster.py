@@ -6,6 +6,7 @@ import signal
 import time
 from pathlib import Path
 
+from harness.cluster import NO_STALL_MARKS
 from harness.coded_cluster import (
     DATA_COUNT, MIN_CODED_SIZE, PARITY_COUNT, CodedCluster, CodedFaultInjector,
 )
@@ -15,11 +16,10 @@ from harness.processes import TIMEOUT_S, run_command, start_process, wait_until
 ZONE_COUNT, RACK_COUNT = 3, 6
 CODING_OPTIONS = [f"--erasure-code={DATA_COUNT}+{PARITY_COUNT}", "--encode-after=0",
                   f"--min-coded-size={MIN_CODED_SIZE}"]
-SETTINGS_BY_ROLE = {
+OPTIONS_BY_ROLE = {
     # With the defaults, a short run has no index checkpoint or tombstone purge.
-    "node": ["store.checkpoint_interval=2MiB", "node.purge_interval=2s"],
-    # On a busy machine, some node would always be marked slow.
-    "monitor": ["monitor.max_slow_node_percent=0"],
+    "node": ["--set=store.checkpoint_interval=2MiB", "--set=node.purge_interval=2s"],
+    "monitor": [NO_STALL_MARKS],
 }
 MAX_PG_COUNT = 1024
 FULL_CAPACITY = "16MiB"
@@ -46,7 +46,7 @@ class GrowingCluster(CodedCluster):
 
     def get_extra_arguments(self, daemon):
         arguments = [*super().get_extra_arguments(daemon), f"--zone=zone{daemon.id % ZONE_COUNT}"]
-        arguments += [f"--set={setting}" for setting in SETTINGS_BY_ROLE[daemon.role]]
+        arguments += OPTIONS_BY_ROLE[daemon.role]
         if daemon in self.capacities:
             arguments.append(f"--set=store.capacity={self.capacities[daemon]}")
         return arguments
