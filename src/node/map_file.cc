@@ -53,8 +53,8 @@ Result<FileContents> read_map_file(FileSystem& file_system, const char* name) {
   return decode_stored<FileContents>(*body);
 }
 
-// Returns the newer of the two files.
-Result<FileContents> read_contents(FileSystem& file_system) {
+// Returns the newer of the two files, and records the other one in `state`.
+Result<FileContents> read_contents(FileSystem& file_system, MapFile::WriteState& state) {
   FileContents newest;
   std::pair<Epoch, uint64_t> newest_version;
   for (const char* const name : {kSpareFileName, kFileName}) {
@@ -66,48 +66,77 @@ Result<FileContents> read_contents(FileSystem& file_system) {
     if (version < newest_version) continue;
     newest_version = version;
     newest = std::move(*contents);
+    state.is_spare_outdated = name == kFileName && version != decltype(version)();
   }
   return newest;
 }
 
 // A map can double before it needs another block.
-Result<void> preallocate_spare_file(FileSystem& file_system, uint64_t record_size) {
-  const auto spare = file_system.open_file(kSpareFileName, OpenMode::CreateIfAbsent);
-  RECKON_RETURN_IF_ERROR(spare);
-  const Result<uint64_t> size = (*spare)->get_size();
-  RECKON_RETURN_IF_ERROR(size);
-  const uint64_t min_size = round_up_to_sector(2 * record_size) + File::kSectorSize;
-  return *size < min_size ? (*spare)->resize(min_size) : Result<void>();
+uint64_t compute_file_size(uint64_t record_size) {
+  return round_up_to_sector(2 * record_size) + File::kSectorSize;
 }
 
-Result<void> write_contents(FileSystem& file_system, const FileContents& contents) {
-  const Bytes record = make_checksummed_record(kFormatVersion, encode_stored(contents).view());
-  Result<void> result = replace_file(file_system, kFileName, record.view());
-  if (result) {
-    result = preallocate_spare_file(file_system, record.size());
-    return has_error_code(result, ErrorCode::NoSpace) ? Result<void>() : result;
-  }
-  if (result.error().code != ErrorCode::NoSpace) return result;
+// Succeeds on a full disk too.
+Result<void> preallocate_spare_file(FileSystem& file_system, uint64_t file_size) {
+  const Result<void> result =
+      file_system.open_file(kSpareFileName, OpenMode::CreateIfAbsent)
+          .and_then([&](const std::shared_ptr<File>& spare) -> Result<void> {
+            const Result<uint64_t> size = spare->get_size();
+            RECKON_RETURN_IF_ERROR(size);
+            return *size < file_size ? spare->resize(file_size) : Result<void>();
+          });
+  return has_error_code(result, ErrorCode::NoSpace) ? Result<void>() : result;
+}
 
-  const auto spare = file_system.open_file(kSpareFileName, OpenMode::CreateIfAbsent);
-  RECKON_RETURN_IF_ERROR(spare);
+// Fails with NoSpace, and leaves the file unchanged, if it is absent or shorter than `sectors`.
+Result<void> overwrite_map_file(FileSystem& file_system, const char* name, std::string_view sectors,
+                                bool is_directory_synced) {
+  const auto file = file_system.open_file(name, OpenMode::Existing);
+  const Result<uint64_t> size = file.and_then([](const auto& open) { return open->get_size(); });
+  if (has_error_code(size, ErrorCode::NotFound) || (size && *size < sectors.size())) {
+    return make_error(ErrorCode::NoSpace, "file {} cannot take {} bytes", name, sectors.size());
+  }
+  RECKON_RETURN_IF_ERROR(size);
+  RECKON_RETURN_IF_ERROR((*file)->write(0, sectors));
+  RECKON_RETURN_IF_ERROR((*file)->sync());
+  return is_directory_synced ? Result<void>() : file_system.sync_directory();
+}
+
+// Returns the state for the next write.
+Result<MapFile::WriteState> write_contents(FileSystem& file_system, const FileContents& contents,
+                                           MapFile::WriteState state) {
+  const Bytes record = make_checksummed_record(kFormatVersion, encode_stored(contents).view());
   // A write of part of a sector reads the rest, and so fails if the sector is unreadable.
   std::string sectors(record.view());
   sectors.resize(round_up_to_sector(sectors.size()));
-  RECKON_RETURN_IF_ERROR((*spare)->write(0, sectors));
-  RECKON_RETURN_IF_ERROR((*spare)->sync());
-  return file_system.sync_directory();
+  const auto make_state = [](bool is_spare_outdated) {
+    return [=] { return MapFile::WriteState{is_spare_outdated, /*is_directory_synced=*/true}; };
+  };
+
+  const char* const outdated_name = state.is_spare_outdated ? kSpareFileName : kFileName;
+  Result<void> result =
+      overwrite_map_file(file_system, outdated_name, sectors, state.is_directory_synced);
+  if (!has_error_code(result, ErrorCode::NoSpace)) {
+    return result.map(make_state(!state.is_spare_outdated));
+  }
+  std::string padded_sectors = sectors;
+  padded_sectors.resize(compute_file_size(record.size()));
+  RECKON_RETURN_IF_ERROR(preallocate_spare_file(file_system, padded_sectors.size()));
+  RECKON_COUNT_EVENT("node_map_file_replaced");
+  result = replace_file(file_system, kFileName, padded_sectors);
+  if (!has_error_code(result, ErrorCode::NoSpace)) return result.map(make_state(true));
+  return overwrite_map_file(file_system, kSpareFileName, sectors, /*is_directory_synced=*/false)
+      .map(make_state(false));
 }
 
 }  // namespace
 
 Result<MapUpdate> MapFile::load_map() {
-  Result<FileContents> contents = read_contents(file_system_);
+  Result<FileContents> contents = read_contents(file_system_, write_state_);
   RECKON_RETURN_IF_ERROR(contents);
   // Release 0.3 created no spare file.
   if (const size_t size = contents->map.encoded.size(); size > 0) {
-    const Result<void> result = preallocate_spare_file(file_system_, size);
-    if (!has_error_code(result, ErrorCode::NoSpace)) RECKON_RETURN_IF_ERROR(result);
+    RECKON_RETURN_IF_ERROR(preallocate_spare_file(file_system_, compute_file_size(size)));
   }
   rebuild_number_ = contents->rebuild_number;
   saved_fingerprint_ = fingerprint_ = contents->fingerprint;
@@ -115,10 +144,12 @@ Result<MapUpdate> MapFile::load_map() {
 }
 
 Result<void> MapFile::save_rebuild_number(uint64_t rebuild_number) {
-  Result<FileContents> contents = read_contents(file_system_);
+  Result<FileContents> contents = read_contents(file_system_, write_state_);
   RECKON_RETURN_IF_ERROR(contents);
   contents->rebuild_number = rebuild_number;
-  RECKON_RETURN_IF_ERROR(write_contents(file_system_, *contents));
+  const Result<WriteState> written = write_contents(file_system_, *contents, write_state_);
+  RECKON_RETURN_IF_ERROR(written);
+  write_state_ = *written;
   rebuild_number_ = rebuild_number;
   return {};
 }
@@ -158,12 +189,14 @@ Task<void> MapFile::write_changed_maps() {
     const uint64_t change_count = change_count_;
     const FileContents contents{rebuild_number_, fingerprint_, encode_full_map(*map_)};
     const auto write = compute_in_background(
-        scheduler_, std::bind_front(write_contents, std::ref(file_system_), contents));
+        scheduler_,
+        std::bind_front(write_contents, std::ref(file_system_), contents, write_state_));
     write_start_time_ = scheduler_.get_time();
-    const Result<void> written = co_await write;
+    const Result<WriteState> written = co_await write;
     write_start_time_.reset();
     if (written) {
       RECKON_COUNT_EVENT("node_map_saved");
+      write_state_ = *written;
       saved_fingerprint_ = contents.fingerprint;
     } else if (written.error().code == ErrorCode::NoSpace) {
       if (written_change_count_ < change_count) {

@@ -6,14 +6,23 @@
 
 namespace reckon {
 
-// The file "cluster-map", from which a rebuild learns of pools and nodes that no surviving monitor
-// knows. It is replaced when the map's settings or topology change, but not when only liveness
-// or a split limit does.
+// The saved map, from which a rebuild learns of pools and nodes that no surviving monitor knows. It
+// is written when the map's settings or topology change, but not when only liveness or a split
+// limit does.
 //
-// On a full disk the map goes into the preallocated file "cluster-map-spare". If it does not fit,
-// the write is repeated periodically. Any other failure stops the process.
+// The preallocated files "cluster-map" and "cluster-map-spare" are overwritten alternately, because
+// every node writes at the same time and a new file costs three times as much. A map that has
+// outgrown them on a full disk is written again periodically. Any other failure stops the process.
 class MapFile {
  public:
+  // What one write passes to the next.
+  struct WriteState {
+    // Otherwise "cluster-map" is the outdated file.
+    bool is_spare_outdated = false;
+    // An earlier process may have left a file whose name is not durable.
+    bool is_directory_synced = false;
+  };
+
   MapFile(Scheduler& scheduler, FileSystem& file_system)
       : scheduler_(scheduler), file_system_(file_system) {}
 
@@ -41,6 +50,7 @@ class MapFile {
   Scheduler& scheduler_;
   FileSystem& file_system_;
   uint64_t rebuild_number_ = 0;
+  WriteState write_state_;
   MapPointer map_;
   // Hashes of the settings and topology of `map_` and of the file; 0 means "no map".
   uint64_t fingerprint_ = 0;

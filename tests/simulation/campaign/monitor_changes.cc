@@ -61,15 +61,15 @@ Task<void> resize_monitors(FaultContext& context) {
   }
 }
 
-// Returns the epoch in the file "cluster-map" of `node`, without the node's own code for that file.
-Epoch read_saved_epoch(const SimulatedNode& node) {
+// Returns the epoch in the map file `name` of `node`, without the node's own code for that file.
+Epoch read_saved_epoch(const SimulatedNode& node, const std::string& name) {
   struct MapFileContents {
     uint64_t rebuild_number = 0;
     uint64_t fingerprint = 0;
     MapUpdate map;
   };
-  Bytes record = Bytes::from_string(node.get_disk().take_durable_snapshot()["cluster-map"]);
-  const Result<Bytes> body = take_checksummed_record(record, 2, "cluster-map");
+  Bytes record = Bytes::from_string(node.get_disk().take_durable_snapshot()[name]);
+  const Result<Bytes> body = take_checksummed_record(record, 2, name);
   if (!body) return {};
   const MapPointer map =
       apply_map_update(nullptr, decode_stored<MapFileContents>(*body).value().map).value();
@@ -84,7 +84,8 @@ Task<void> run_rebuild(FaultContext& context, SimulatedMonitor& survivor) {
     if (!node.is_running()) {
       options.lost_node_ids.insert(node.get_id());
     } else if (!node.is_damaged()) {
-      saved_epoch = std::max(saved_epoch, read_saved_epoch(node));
+      saved_epoch = std::max({saved_epoch, read_saved_epoch(node, "cluster-map"),
+                              read_saved_epoch(node, "cluster-map-spare")});
     }
   }
   while (true) {

@@ -50,6 +50,7 @@ class Rebuild : public Scenario {
   static void restart_without_saved_map(SimulatedNode& node) {
     DiskSnapshot files = node.get_disk().take_snapshot();
     ASSERT_EQ(files.erase("cluster-map"), 1);
+    files.erase("cluster-map-spare");
     node.restore_disk(files);
     node.start();
   }
@@ -209,8 +210,8 @@ TEST_F(Rebuild, PoolIsSavedOnEveryMemberBeforeItsFirstActivation) {
     const auto request = decode_message<LeaderRequest<ActivatePgRequest>>(sent);
     if (!request || request->body.pg.pool == pg.pool) return;
     for (const Member& member : request->body.activation.members) {
-      EXPECT_THAT(cluster.get_node(member.node_id).get_disk().take_snapshot()["cluster-map"],
-                  HasSubstr("late-pool"));
+      DiskSnapshot files = cluster.get_node(member.node_id).get_disk().take_durable_snapshot();
+      EXPECT_THAT(files["cluster-map"] + files["cluster-map-spare"], HasSubstr("late-pool"));
     }
   });
   const CreatePoolRequest request{.name = "late-pool", .pg_count = 64};
