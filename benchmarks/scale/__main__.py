@@ -105,6 +105,8 @@ def create_parser() -> argparse.ArgumentParser:
     parser = add_scenario("growth", growth.measure_growth, rate=5000)
     parser.add_argument("--autoscale", dest="is_autoscaled", action="store_true",
                         help="the monitors choose the pg count")
+    parser.add_argument("--join-only", dest="is_join_only", action="store_true",
+                        help="ends 5 s after the last node has joined")
     parser.add_argument("--small-objects", dest="small_object_count", type=int, default=600_000,
                         help="objects of 256 bytes, beside those of the load")
     add_scenario("doubling", growth.measure_doubling, node_count=60, pg_count=1024)

@@ -4,8 +4,9 @@ import json
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import replace
 from statistics import mean
 from typing import Any
@@ -75,21 +76,42 @@ def flap_rack(cluster: LargeCluster, stop_event: threading.Event) -> None:
         set_fault(cluster, "kill", rack, False)
 
 
-def grow_cluster(cluster: LargeCluster, options: Options, is_autoscaled: bool) -> Report:
+@contextmanager
+def run_flapping_rack(cluster: LargeCluster, executor: ThreadPoolExecutor) -> Iterator[None]:
+    stop_event = threading.Event()
+    flapping = executor.submit(flap_rack, cluster, stop_event)
+    try:
+        yield
+    finally:
+        stop_event.set()
+    flapping.result()
+
+
+def join_nodes(cluster: LargeCluster, options: Options, is_autoscaled: bool) -> Report:
     start_time = time.monotonic()
     if is_autoscaled:
         cluster.run_cli("pool", "set", "default", "--autoscale=on")
     while len(cluster.nodes) < options.node_count:
         cluster.add_nodes(options.node_count // 30)
-    join_s = round(time.monotonic() - start_time)
+    return {"join_s": round(time.monotonic() - start_time)}
+
+
+def split_pool(cluster: LargeCluster, options: Options, is_autoscaled: bool) -> Report:
     if not is_autoscaled:
         cluster.run_cli("pool", "set", "default", "--pgs", options.pg_count)
-    split_s = measure_wait(lambda: get_pool(cluster, "default")["pg_count"] == options.pg_count,
-                           "the splits")
-    return {"join_s": join_s, "split_s": split_s}
+    return {"split_s": measure_wait(
+        lambda: get_pool(cluster, "default")["pg_count"] == options.pg_count, "the splits")}
 
 
-def measure_growth(options: Options, is_autoscaled: bool, small_object_count: int) -> Report:
+def balance_cluster(cluster: LargeCluster) -> Report:
+    report: Report = {"settle_s": wait_until_moved(cluster),
+                      "fullest_node_before_balance": measure_imbalance(cluster)}
+    cluster.run_cli("map", "balance", "--timeout=100s")
+    return report | {"balance_s": wait_until_moved(cluster)}
+
+
+def measure_growth(options: Options, is_autoscaled: bool, small_object_count: int,
+                   is_join_only: bool) -> Report:
     """Grows a tenth of the nodes to all, and 1/32 of the pgs to all, while a rack flaps."""
     # A process is killed when the thread that started it ends, so the executor ends last.
     with (ThreadPoolExecutor() as executor,
@@ -98,19 +120,16 @@ def measure_growth(options: Options, is_autoscaled: bool, small_object_count: in
         preload_objects(cluster, small_object_count, "256B")
         load = CheckedLoad(cluster, replace(options, duration_s=3 * MAX_PHASE_S))
         load.wait_for_offset(0)
-        stop_event = threading.Event()
-        flapping = executor.submit(flap_rack, cluster, stop_event)
         timeline = Timeline(cluster, load)
         with timeline.record_samples():
-            try:
-                report = grow_cluster(cluster, options, is_autoscaled)
-            finally:
-                stop_event.set()
-            flapping.result()
-            report["settle_s"] = wait_until_moved(cluster)
-            report["fullest_node_before_balance"] = measure_imbalance(cluster)
-            cluster.run_cli("map", "balance", "--timeout=100s")
-            report["balance_s"] = wait_until_moved(cluster)
+            with run_flapping_rack(cluster, executor):
+                report = join_nodes(cluster, options, is_autoscaled)
+                if is_join_only:
+                    time.sleep(FLAP_PERIOD_S / 2)
+                else:
+                    report |= split_pool(cluster, options, is_autoscaled)
+            if not is_join_only:
+                report |= balance_cluster(cluster)
         load.process.terminate()
         report |= load.wait_and_check() | timeline.build_report()
         return report | {"fullest_node": measure_imbalance(cluster),
