@@ -32,6 +32,7 @@ Each entry lists the required figures, what was measured, and what stands in the
 | [replica-count](replica-count.md) | A pool changes its replica count by one, in 16 steps, and the swap names the count | Model-checked; the count is reported once every pg has its copies |
 | [pg-split](pg-split.md) | A store refuses a pg whose parent or child it has | Freezing the parents was neither sufficient nor necessary; a split parent looks empty, so votes and shard holders refuse it too |
 | [autoscaling](autoscaling.md) | A pool gets its share of the disks, the data or the load, the last two within budgets | A split during a scan hid pgs from a drain; deltas now omit unchanged pools |
+| [node-joins](node-joins.md) | New nodes join a busy cluster in batches, and the map file is overwritten in place | Saving the map, not copying, had saturated the disk |
 
 ## Replication, peering and recovery
 

@@ -35,7 +35,7 @@ struct Leadership {
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
         pool_converter(context, edits, confirmer, liveness),
         splitter(context, edits, confirmer, returns, liveness),
-        autoscaler(context, changes, liveness),
+        autoscaler(context, changes, liveness, splitter),
         pg_resets(context, changes),
         status(context, liveness, returns, commits, pool_deleter, pool_admin.get_quotas(), splitter,
                autoscaler),

@@ -112,6 +112,9 @@ Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
       reply.is_registered || reply.boot_id != request.previous_boot_id) {
     co_return reply;
   }
+  if (!co_await joins_.wait_for_admission(request.node.id)) co_return make_reply(request);
+  // Another node may have registered meanwhile.
+  RECKON_CO_RETURN_IF_ERROR(validate_registration(*context_.state.get_map(), request));
   const auto [checked_rack, reply_deadline] = registered_racks_[request.node.host];
   // A process answers probes with its boot id only once it has the reply to its registration.
   if (const MonotonicTime now = context_.scheduler.get_time();

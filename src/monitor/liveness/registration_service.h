@@ -1,5 +1,6 @@
 #pragma once
 
+#include "monitor/liveness/join_queue.h"
 #include "monitor/liveness/liveness_service.h"
 
 namespace reckon {
@@ -9,7 +10,11 @@ class RegistrationService {
  public:
   RegistrationService(const MonitorContext& context, EditQueue& edits, LeaseTable& leases,
                       LivenessService& liveness)
-      : context_(context), edits_(edits), leases_(leases), liveness_(liveness) {}
+      : context_(context),
+        edits_(edits),
+        leases_(leases),
+        liveness_(liveness),
+        joins_(context, liveness) {}
 
   Task<Result<RegisterNodeRequest::Reply>> handle_request(RegisterNodeRequest request);
   Task<Result<Epoch>> handle_request(StopNodeRequest request);
@@ -25,6 +30,7 @@ class RegistrationService {
   EditQueue& edits_;
   LeaseTable& leases_;
   LivenessService& liveness_;
+  JoinQueue joins_;
   // The rack of each host's last registration under this leader, and when its reply is due.
   std::map<std::string, std::pair<std::string, MonotonicTime>> registered_racks_;
 };

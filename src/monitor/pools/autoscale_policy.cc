@@ -6,6 +6,7 @@
 
 #include "common/units.h"
 #include "map/split_rules.h"
+#include "monitor/liveness/busy_latency.h"
 
 namespace reckon {
 namespace {
@@ -31,6 +32,12 @@ constexpr double kCapacityFraction = 1.0 / 4;
 // while all pools together have at most this many times the full count.
 constexpr uint64_t kDataShareBudget = 3;
 constexpr uint64_t kLoadShareBudget = 16;
+
+// With this mean, one node in 3,000 has no replica.
+constexpr uint64_t kSpreadReplicasPerNode = 8;
+// A disk writes this in well under a second.
+constexpr uint64_t kMaxSpreadBytesPerNode = 16 * kMiB;
+constexpr uint64_t kExtrapolatedRoundCount = 10;
 
 double compute_load(const PoolActivity& activity) {
   return static_cast<double>(activity.requests_per_second) +
@@ -94,6 +101,24 @@ PgCountDecision decide_pg_count(uint32_t pg_count, uint32_t replica_count, const
                                    limit_count(count_for_data, kDataShareBudget * full_count),
                                    limit_count(count_for_load, kLoadShareBudget * full_count)});
   return {static_cast<uint32_t>(count), count < std::max(count_for_capacity, count_for_load)};
+}
+
+uint32_t compute_spread_pg_count(uint32_t pg_count, uint32_t replica_count,
+                                 const PoolActivity& pool, size_t node_count) {
+  if (node_count < kMinPacedNodeCount || pg_count > kMaxInitialPgCount ||
+      pool.size_bytes > kMaxSpreadBytesPerNode * node_count) {
+    return 0;
+  }
+  return std::bit_ceil(kSpreadReplicasPerNode * node_count / replica_count);
+}
+
+PoolActivity extrapolate_activity(PoolActivity current, const PoolActivity& previous) {
+  if (compute_load(current) < kMinSplitLoad) return current;
+  for (const auto field : {&PoolActivity::size_bytes, &PoolActivity::record_count}) {
+    current.*field +=
+        kExtrapolatedRoundCount * (current.*field - std::min(current.*field, previous.*field));
+  }
+  return current;
 }
 
 }  // namespace reckon

@@ -35,4 +35,12 @@ uint32_t compute_initial_pg_count(size_t pool_count);
 PgCountDecision decide_pg_count(uint32_t pg_count, uint32_t replica_count, const PoolActivity& pool,
                                 const ClusterActivity& cluster);
 
+// Returns the count that puts a pool on every node, if the pool is new and its data is still cheap
+// to move. Otherwise returns 0.
+uint32_t compute_spread_pg_count(uint32_t pg_count, uint32_t replica_count,
+                                 const PoolActivity& pool, size_t node_count);
+
+// Returns `current` after ten times the growth since `previous`, if its load can explain that.
+PoolActivity extrapolate_activity(PoolActivity current, const PoolActivity& previous);
+
 }  // namespace reckon

@@ -7,8 +7,8 @@
 namespace reckon {
 
 Autoscaler::Autoscaler(const MonitorContext& context, ChangeExecutor& changes,
-                       const LivenessService& liveness)
-    : context_(context), changes_(changes), liveness_(liveness) {
+                       const LivenessService& liveness, PoolSplitter& splitter)
+    : context_(context), changes_(changes), liveness_(liveness), splitter_(splitter) {
   tasks_.spawn(scale_pools());
 }
 
@@ -58,11 +58,20 @@ ClusterActivity Autoscaler::measure_cluster(const ClusterMap& map) const {
 }
 
 Task<void> Autoscaler::scale_pools() {
+  std::map<PoolId, PoolActivity> previous_pools;
+  PoolActivity previous_total;
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.split.autoscale_interval);
     expire_reports();
     const MapPointer map = context_.state.get_map();
     ClusterActivity cluster = pools_.empty() ? ClusterActivity() : measure_cluster(*map);
+    std::map<PoolId, PoolActivity> expected_pools;
+    for (const auto& [id, activity] : pools_) {
+      expected_pools[id] = extrapolate_activity(activity, previous_pools[id]);
+    }
+    previous_pools = pools_;
+    const PoolActivity expected_total =
+        extrapolate_activity(cluster.total, std::exchange(previous_total, cluster.total));
     std::vector<std::string> limited_pools;
     for (const PoolInfo& pool : map->get_pools()) {
       const auto activity = pools_.find(pool.id);
@@ -73,8 +82,19 @@ Task<void> Autoscaler::scale_pools() {
       const uint32_t pg_count = get_target_pg_count(pool);
       PgCountDecision decision =
           decide_pg_count(pg_count, pool.replica_count, activity->second, cluster);
+      // The earlier a bulk load spreads, the less of it is copied.
+      const uint32_t spread_count = compute_spread_pg_count(pg_count, pool.replica_count,
+                                                            activity->second, cluster.node_count);
+      if (spread_count > decision.pg_count) {
+        ClusterActivity expected_cluster = cluster;
+        expected_cluster.total = expected_total;
+        const PgCountDecision expected = decide_pg_count(pg_count, pool.replica_count,
+                                                         expected_pools[pool.id], expected_cluster);
+        decision.pg_count = std::clamp(expected.pg_count, decision.pg_count, spread_count);
+      }
       if (decision.pg_count > pg_count) {
         const Result<Epoch> result = co_await raise_pg_count(pool.id, decision.pg_count);
+        if (result && spread_count > pg_count) splitter_.spread_pool(pool.id, spread_count);
         if (result) cluster.pg_count += decision.pg_count - pg_count;
         decision.is_limited |= has_error_code(result, ErrorCode::InvalidArgument) ||
                                has_error_code(result, ErrorCode::NoSpace);

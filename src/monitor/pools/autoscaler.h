@@ -4,6 +4,7 @@
 
 #include "monitor/liveness/liveness_service.h"
 #include "monitor/pools/autoscale_policy.h"
+#include "monitor/pools/pool_splitter.h"
 #include "monitor/state/change_executor.h"
 
 namespace reckon {
@@ -13,7 +14,7 @@ namespace reckon {
 class Autoscaler {
  public:
   Autoscaler(const MonitorContext& context, ChangeExecutor& changes,
-             const LivenessService& liveness);
+             const LivenessService& liveness, PoolSplitter& splitter);
 
   Task<Result<ReportPoolActivityRequest::Reply>> handle_request(ReportPoolActivityRequest request);
 
@@ -35,6 +36,7 @@ class Autoscaler {
   const MonitorContext& context_;
   ChangeExecutor& changes_;
   const LivenessService& liveness_;
+  PoolSplitter& splitter_;
   absl::flat_hash_map<NodeId, NodeActivity> nodes_;
   // The sums over `nodes_`.
   std::map<PoolId, PoolActivity> pools_;

@@ -1,6 +1,7 @@
 #include "monitor/pools/pool_splitter.h"
 
 #include "map/split_rules.h"
+#include "monitor/liveness/busy_latency.h"
 
 namespace reckon {
 namespace {
@@ -11,26 +12,11 @@ constexpr uint32_t kMinSplitWindow = 4;
 // The children of a batch peer at once, mostly over new connections. Beside client traffic, that
 // burst ends before any report shows it.
 constexpr uint32_t kNodesPerPacedParent = 2;
-// Fewer nodes cannot saturate a disk or link that they share, once each has paced its own copies.
-constexpr size_t kMinPacedNodeCount = 32;
+// Bounds what a bulk load writes before its pool has spread, and so the copies that are not paced.
+constexpr Duration kMaxSpreadDuration = 10s;
 
 bool needs_split(const PoolInfo& pool) {
   return pool.split_depth < pool.target_split_depth && pool.phase == PoolPhase::Active;
-}
-
-// Returns the median time of an append on the nodes that have client traffic, if any has.
-std::optional<Duration> measure_busy_node_latency(const ClusterMap& map,
-                                                  const FailureDetector& detector) {
-  std::vector<Duration> latencies;
-  for (const NodeInfo& node : map.get_nodes()) {
-    const auto* const heartbeat = detector.find_heartbeat(node.id);
-    if (heartbeat == nullptr || !heartbeat->report.cpu.value_or(CpuReport{}).has_traffic) continue;
-    const NodeLatencies& node_latencies = heartbeat->report.latencies;
-    latencies.push_back(node_latencies.estimate_append_latency() +
-                        std::max<Duration>(node_latencies.queue_delay, 0s));
-  }
-  if (latencies.empty()) return std::nullopt;
-  return compute_lower_median(std::move(latencies));
 }
 
 }  // namespace
@@ -42,11 +28,17 @@ PoolSplitter::PoolSplitter(const MonitorContext& context, EditQueue& edits,
   tasks_.spawn(run_splits());
 }
 
+void PoolSplitter::spread_pool(PoolId id, uint32_t pg_count) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (now >= spread_.deadline) spread_ = {id, pg_count, now + kMaxSpreadDuration};
+}
+
 Task<void> PoolSplitter::run_splits() {
   for (MonotonicTime sample_time = context_.scheduler.get_time();;) {
     // A store may have split in an epoch that a cold start has lost, so this never waits for the
     // health of a pool.
     co_await finish_batches();
+    if (co_await begin_spreading_batch()) continue;
     co_await sleep_for(context_.scheduler, context_.options.split.batch_interval);
     const MonotonicTime now = context_.scheduler.get_time();
     update_window(now - std::exchange(sample_time, now));
@@ -65,9 +57,7 @@ void PoolSplitter::update_window(Duration elapsed) {
     return;
   }
   SplitWindow::Sample sample{.node_count = map.get_nodes().size()};
-  if (sample.node_count >= kMinPacedNodeCount) {
-    sample.latency = measure_busy_node_latency(map, liveness_.get_detector());
-  }
+  sample.latency = measure_busy_node_latency(map, liveness_.get_detector());
   for (auto& [id, progress] : progress_) {
     sample.moving_child_count += progress.moving_children.size();
     std::erase_if(progress.moving_children, [&](PgId pg) {
@@ -77,6 +67,23 @@ void PoolSplitter::update_window(Duration elapsed) {
     });
   }
   window_.record_sample(sample, elapsed);
+}
+
+// An upper child that splits again before it has peered gets no copy on its own nodes.
+Task<bool> PoolSplitter::begin_spreading_batch() {
+  if (context_.scheduler.get_time() >= spread_.deadline) co_return false;
+  const MapPointer map = context_.state.get_map();
+  const PoolInfo* const pool = map->find_pool(spread_.pool);
+  if (pool == nullptr || !needs_split(*pool) || pool->split_cursor < pool->split_limit ||
+      get_pg_count(*pool) >= spread_.pg_count) {
+    co_return false;
+  }
+  std::vector<PoolInfo> batches{*pool};
+  batches[0].split_limit = find_split_limit(*map, *pool, context_.options.split.max_batch_size,
+                                            /*waits_for_data=*/false);
+  if (batches[0].split_limit == pool->split_cursor) co_return false;
+  RECKON_COUNT_EVENT("monitor_spreading_batch");
+  co_return co_await commit_limits(std::move(batches));
 }
 
 Task<void> PoolSplitter::begin_batches() {
@@ -102,7 +109,11 @@ Task<void> PoolSplitter::begin_batches() {
   if (batches.empty()) co_return;
   window_.record_batch(parent_count);
   // If an edit fails, the next round repeats it.
-  std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+  co_await commit_limits(std::move(batches));
+}
+
+Task<bool> PoolSplitter::commit_limits(std::vector<PoolInfo> batches) {
+  const Result<Epoch> epoch = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
     std::vector<PoolInfo> pools;
     for (const PoolInfo& batch : batches) {
       Result<PoolInfo> pool = draft.get_map().get_pool(batch.id);
@@ -112,6 +123,7 @@ Task<void> PoolSplitter::begin_batches() {
     }
     return draft.edit_map().update_pools(pools);
   });
+  co_return epoch.has_value();
 }
 
 Task<void> PoolSplitter::finish_batches() {
@@ -143,24 +155,31 @@ Task<void> PoolSplitter::finish_batches() {
 
 uint32_t PoolSplitter::select_split_limit(const ClusterMap& map, const PoolInfo& pool,
                                           uint32_t window, uint32_t max_batch_size) {
-  const PgRecordTable& records = context_.state.get_pg_records();
-  const SlotTableSet& tables = context_.state.get_slot_tables();
   PoolProgress& progress = progress_[pool.id];
   progress.obstacle.reset();
   // Every batch costs two epochs, so none begins for a few parents.
   if (progress.moving_children.size() > window / 2) return pool.split_cursor;
+  const uint32_t batch_size =
+      std::min<uint32_t>(window - progress.moving_children.size(), max_batch_size);
+  return find_split_limit(map, pool, batch_size, /*waits_for_data=*/true);
+}
 
+uint32_t PoolSplitter::find_split_limit(const ClusterMap& map, const PoolInfo& pool,
+                                        uint32_t batch_size, bool waits_for_data) {
+  const PgRecordTable& records = context_.state.get_pg_records();
+  const SlotTableSet& tables = context_.state.get_slot_tables();
+  PoolProgress& progress = progress_[pool.id];
   const auto is_full = [&](NodeId id) {
     const auto* const heartbeat = liveness_.get_detector().find_heartbeat(id);
     return heartbeat != nullptr && heartbeat->report.usage.is_full && map.get_liveness(id).is_up;
   };
-  const uint32_t batch_size =
-      std::min<uint32_t>(window - progress.moving_children.size(), max_batch_size);
   const uint32_t max_limit = std::min(get_completed_pg_count(pool), pool.split_cursor + batch_size);
   for (uint32_t prefix = pool.split_cursor; prefix < max_limit; ++prefix) {
     const PgId pg = PgId::make(pool.id, prefix, pool.split_depth);
     progress.obstacle =
         find_split_obstacle(map, pg, *records.find_record(pg), tables.find_table(pg), is_full);
+    if (!waits_for_data && progress.obstacle == SplitObstacle::MovingData)
+      progress.obstacle.reset();
     if (progress.obstacle) return prefix;
   }
   return max_limit;

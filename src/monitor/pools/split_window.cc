@@ -4,19 +4,17 @@
 #include <cmath>
 #include <utility>
 
+#include "monitor/liveness/busy_latency.h"
+
 namespace reckon {
 namespace {
 
-// A latency is late if it exceeds the baseline by this, and is twice as long.
-constexpr Duration kMinLateExcess = 25ms;
 // Each batch makes every node save its map. Batches are therefore rare, and not tiny.
 constexpr Duration kBatchPause = 1s;
 constexpr double kNodesPerMinMovingChild = 64;
 constexpr double kNodesPerInitialMovingChild = 16;
 constexpr Duration kLimitDoublingTime = 3s;
 constexpr Duration kLimitHalvingTime = 2s;
-// Of the latency that counts as late, while it stays above the baseline.
-constexpr Duration kBaselineDoublingTime = 20s;
 
 }  // namespace
 
@@ -37,13 +35,8 @@ void SplitWindow::record_sample(const Sample& sample, Duration elapsed) {
     baseline_ = sample.latency;
     limit_ = std::max(min_limit, node_count / kNodesPerInitialMovingChild);
   }
-  const Duration max_latency = *baseline_ + std::max(kMinLateExcess, *baseline_);
-  const bool was_late = std::exchange(is_late_, *sample.latency > max_latency);
-  // What the smallest window does not remove has another cause, such as a higher client load.
-  if (moving_count <= min_limit) {
-    *baseline_ += std::chrono::duration_cast<Duration>(max_latency / 2 *
-                                                       (compute_factor(kBaselineDoublingTime) - 1));
-  }
+  const bool was_late = std::exchange(is_late_, *sample.latency > compute_max_latency(*baseline_));
+  if (moving_count <= min_limit) baseline_ = raise_baseline(*baseline_, elapsed);
   baseline_ = std::min(baseline_, sample.latency);
 
   // The children of a small pg may move between two samples.

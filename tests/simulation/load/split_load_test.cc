@@ -8,7 +8,6 @@
 #include "map/pg_layout.h"
 #include "simulation/load/open_loop_load.h"
 #include "simulation/load/shared_disk.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -122,7 +121,7 @@ TEST_F(BulkLoad, OnASharedDiskSplitsThePoolAndFailsNoPut) {
   const LoadSummary summary = run_load();
   EXPECT_EQ(summary.failure_count, 0);
   EXPECT_GT(count_pgs(), 4);
-  expect_known_bug("MON-81", [&] { EXPECT_EQ(count_empty_nodes(), 0); });
+  EXPECT_EQ(count_empty_nodes(), 0);
 }
 
 TEST_F(BulkLoad, OnSeparateDisksReachesEveryNodeWithinTheFlapSlo) {

@@ -78,6 +78,22 @@ TEST(AutoscalePolicy, SplitsAPoolThatFillsTheDisksWhateverTheOtherPgs) {
             kFullCount / 4);
 }
 
+TEST(AutoscalePolicy, SpreadsOnlyANewAndSmallPoolOfALargeCluster) {
+  EXPECT_EQ(compute_spread_pg_count(32, 3, make_activity(kGiB), 600), 2048);
+  EXPECT_EQ(compute_spread_pg_count(32, 1, make_activity(kGiB), 600), 8192);
+  EXPECT_EQ(compute_spread_pg_count(64, 3, make_activity(kGiB), 600), 0);
+  EXPECT_EQ(compute_spread_pg_count(32, 3, make_activity(4 * kGiB), 600), 0);
+  EXPECT_EQ(compute_spread_pg_count(32, 3, make_activity(kMiB), 31), 0);
+}
+
+TEST(AutoscalePolicy, ExtrapolatesOnlyGrowthUnderLoad) {
+  EXPECT_EQ(extrapolate_activity({3000, 30, 100}, {2000, 20, 50}),
+            (PoolActivity{13'000, 130, 100}));
+  EXPECT_EQ(extrapolate_activity({3000, 30, 100}, {4000, 40, 50}), (PoolActivity{3000, 30, 100}));
+  // The first reports after an election look like growth.
+  EXPECT_EQ(extrapolate_activity({3000, 30, 99}, {}), (PoolActivity{3000, 30, 99}));
+}
+
 TEST(AutoscalePolicy, StartsTheMaximumOfPoolsWithAFractionOfTheFullCount) {
   uint64_t total_count = 0;
   for (size_t count = 0; count < 4096; ++count) total_count += compute_initial_pg_count(count);
