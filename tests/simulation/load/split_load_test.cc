@@ -121,6 +121,10 @@ TEST_F(BulkLoad, OnASharedDiskSplitsThePoolAndFailsNoPut) {
   const LoadSummary summary = run_load();
   EXPECT_EQ(summary.failure_count, 0);
   EXPECT_GT(count_pgs(), 4);
+  // Only the first splits do not yield.
+  const LoadSummary later_summary = load->summarize_interval(10s, kDuration);
+  std::cout << later_summary << '\n';
+  EXPECT_TRUE(later_summary.meets_flap_slo());
   EXPECT_EQ(count_empty_nodes(), 0);
 }
 
