@@ -31,13 +31,9 @@ Beside Ceph, Reckon takes a tenth more space, and repairs a rack in an eighth of
 | Check | Result |
 |---|---|
 | 16,700 coded seeds, four fifths with splits and three fifths with deployment faults; a quarter of all seeds have zones | No loss, wrong answer or leak. Five refusals of `node lost`, since fixed ([OPS-82](bugs/OPS-82.md)). Three misses of P9 before [CLIENT-50](bugs/CLIENT-50.md) was fixed. |
-| About 50 further seeds at 4cce3541 | `--seed 41016721 --lasting-faults 1 --coded --splits` misses P9; see below. |
+| About 50 further seeds at 4cce3541 | `--seed 41016721 --lasting-faults 1 --coded --splits` misses P9 ([CLIENT-52](bugs/CLIENT-52.md)). |
 | Eight mutations of `pg reset`, the collection and the survey | All detected |
 | `test_random_faults_lose_and_leak_no_shard`, 6 seeds of 3 rounds | Passed |
 | Six campaigns on 12 real nodes that destroy a coded pg's members, mostly during a split, reset it, and inject zone and random faults | Four ended with every other object intact and exactly its shards. Two stopped at a pg that cannot be reset ([OPS-83](bugs/OPS-83.md)). The script is not in the repository. |
-
-That seed's shard reads take 5 ms. The check allows 5 s for a put, a stat and a get together. The put takes 0.8 s. The stat and the get each take 1.5 s, since the client assumes congestion
-and tries both unreachable members first. A silent cache node then takes 1 s, which leaves 159 ms. With the shorter cache timeout of CLIENT-51 applied to that read alone, the client retries an unreachable member, and the check still fails.
-No single operation had 5 s. This is open, and has no scripted test.
 
 All four steps of the work are built.

@@ -33,7 +33,7 @@ busy machine lowered the calibration, so twice that rate was no overload.
 | 7742493 | No livelock: it exceeded the simulator's 120 s of CPU time, but [passed in 64 s](bugs/SVC-1.md#a-long-run) when repeated. |
 
 An earlier commit, dd961bf7, also missed the bound by 40 ms in seed 41000429 of `--coded --splits`. A restart, an election and broken links coincided, and the leader
-marked an isolated node down only after 3.7 s. That step is neither shortened nor scripted. At ac5d380b the seed [misses differently](bugs/SVC-1.md#a-shed-put-beside-a-slow-disk).
+marked an isolated node down only after 3.7 s. That step is not shortened; [SVC-36](bugs/SVC-36.md) scripts a similar sequence. At ac5d380b the seed [misses differently](bugs/SVC-1.md#a-shed-put-beside-a-slow-disk).
 
 **Steal on setup F.** The overall p99 is that of the few client machines with the most steal; the median machine had 36 and 52 ms in two of those three runs
 ([measurement](where-the-time-goes.md#earlier-latencies-at-full-size), [redesign](slow-nodes.md#one-threshold)).

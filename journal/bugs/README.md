@@ -27,6 +27,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-42](CLIENT-42.md) | Fixed in 0.5 | A reported queue hid the power loss of a primary |
 | [CLIENT-50](CLIENT-50.md) | Fixed | A client with many operations takes faults and long paths for overload |
 | [CLIENT-51](CLIENT-51.md) | Fixed in 0.5 | Silent cache nodes used up a short timeout |
+| [CLIENT-52](CLIENT-52.md) | Open | A client that assumes congestion tries unreachable members for each read |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |
@@ -210,6 +211,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-33](SVC-33.md) | Fixed | A hung disk slows the copy from a stalled but readable one |
 | [SVC-34](SVC-34.md) | Fixed | After a change of the map, a stalled disk answers no seal |
 | [SVC-35](SVC-35.md) | Open | A failover of hundreds of pgs on slow disks misses P9 |
+| [SVC-36](SVC-36.md) | Open | An election and blocked ports together miss P9 |
 | [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
 | [TEST-4](TEST-4.md) | Fixed | Three cases had no test |

@@ -1,10 +1,32 @@
-// Nodes that reach only a minority of the monitors, and become a pg's primary one after another.
+// Nodes that are up but cut off from their peers, and become members of a pg one after another.
 
 #include "map/map_editor.h"
 #include "simulation/scenarios/scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
+
+// Returns the time in ms until a put succeeds.
+int64_t measure_put(CheckedCluster& cluster, SimulatedClient& client) {
+  const Duration start_time = cluster.get_time();
+  const Future<Result<Version>> version;
+  client.get_core().put("default", "key", {}, {.timeout = 30s}, version.get_callback());
+  EXPECT_TRUE(cluster.wait_for(version));
+  return (cluster.get_time() - start_time) / 1ms;
+}
+
+// Returns all nodes, in the order in which they would become the primary of the only pg.
+std::vector<NodeId> rank_nodes(CheckedCluster& cluster) {
+  std::vector<NodeId> ranking;
+  for (MapPointer map = cluster.get_latest_map(); !map->get_nodes().empty();) {
+    ranking.push_back(compute_replica_set(*map, cluster.locate_key("key")).front());
+    MapEditor editor(map);
+    EXPECT_TRUE(editor.remove_node(ranking.back()));
+    map = editor.build_map();
+  }
+  return ranking;
+}
 
 // Two monitors forward the heartbeats of the isolated nodes, and reach no other node.
 class IsolatedSuccessors : public testing::Test {
@@ -20,9 +42,9 @@ class IsolatedSuccessors : public testing::Test {
   // Isolates all members but the last, and the first three substitutes. The leader fails meanwhile.
   // Returns the time in ms until a put succeeds.
   int64_t measure_stall(bool are_isolated_nodes_connected) {
-    EXPECT_TRUE(put_value());
+    measure_put(cluster, client);
     const ptrdiff_t replica_count = cluster.get_options().pool.replica_count;
-    std::vector<NodeId> ranking = rank_nodes();
+    std::vector<NodeId> ranking = rank_nodes(cluster);
     std::rotate(ranking.begin() + replica_count - 1, ranking.begin() + replica_count,
                 ranking.end());
     std::vector<SimulatedMonitor*> monitors;
@@ -47,30 +69,10 @@ class IsolatedSuccessors : public testing::Test {
     network.partition_machines(nodes[0], monitor_sides[1]);
     network.partition_machines(nodes[1], monitor_sides[0]);
     monitors.back()->crash(CrashMode::PowerLoss);
-
-    const Duration start_time = cluster.get_time();
-    EXPECT_TRUE(put_value());
-    return (cluster.get_time() - start_time) / 1ms;
+    return measure_put(cluster, client);
   }
 
  private:
-  bool put_value() {
-    const Future<Result<Version>> version;
-    client.get_core().put("default", "key", {}, {.timeout = 30s}, version.get_callback());
-    return cluster.wait_for(version).has_value();
-  }
-
-  std::vector<NodeId> rank_nodes() {
-    std::vector<NodeId> ranking;
-    for (MapPointer map = cluster.get_latest_map(); ranking.size() < kNodeCount;) {
-      ranking.push_back(compute_replica_set(*map, cluster.locate_key("key")).front());
-      MapEditor editor(map);
-      EXPECT_TRUE(editor.remove_node(ranking.back()));
-      map = editor.build_map();
-    }
-    return ranking;
-  }
-
   CheckedCluster cluster;
   SimulatedClient& client = cluster.add_client();
 };
@@ -83,6 +85,59 @@ TEST_F(IsolatedSuccessors, AreReplacedWithinTheBoundIfTheyReachEachOther) {
 // The report of the first one makes every node test its links.
 TEST_F(IsolatedSuccessors, AreReplacedWithinTheBoundIfTheyReachNoNode) {
   EXPECT_LT(measure_stall(/*are_isolated_nodes_connected=*/false), 5000);
+}
+
+// Pauses the primary and the first substitute, and blocks the ports of the second member and the
+// third substitute. With `has_election`, the leader also stops hearing the other monitors. Returns
+// the time in ms until a put succeeds.
+int64_t measure_stall_of_coinciding_faults(uint64_t seed, bool has_election) {
+  CheckedCluster cluster(seed,
+                         {.node_count = 10,
+                          .rack_count = 10,
+                          .pool = {.name = "default", .pg_count = 1},
+                          .network = {.tcp = SimulatedTcpOptions()}},
+                         /*durability_check_fraction=*/0);
+  SimulatedClient& client = cluster.add_client();
+  measure_put(cluster, client);
+  cluster.run_for(2s);
+  const std::vector<NodeId> ranking = rank_nodes(cluster);
+  SimulatedNetwork& network = cluster.get_network();
+  for (const size_t rank : {0, 3}) cluster.get_node(ranking[rank]).get_process().pause();
+  for (const size_t rank : {0, 1}) {
+    network.block_link(client.get_machine(), cluster.get_node(ranking[rank]).get_machine());
+  }
+  for (const size_t rank : {1, 5}) {
+    const SimulatedNode& node = cluster.get_node(ranking[rank]);
+    for (const SimulatedServer* const server : cluster.get_servers()) {
+      if (server != &node) network.block_port(server->get_machine(), node.get_machine());
+    }
+  }
+  const SimulatedMonitor& leader = *cluster.find_leader();
+  for (const SimulatedMonitor& monitor : cluster.get_monitors()) {
+    if (has_election && &monitor != &leader) {
+      network.block_link(monitor.get_machine(), leader.get_machine());
+    }
+  }
+  return measure_put(cluster, client);
+}
+
+int64_t measure_longest_stall_of_coinciding_faults(bool has_election) {
+  std::array<int64_t, 16> stalls_ms{};
+  for (uint64_t seed = 0; seed < stalls_ms.size(); ++seed) {
+    stalls_ms.at(seed) = measure_stall_of_coinciding_faults(seed, has_election);
+  }
+  fmt::print("stalls in ms: {}\n", fmt::join(stalls_ms, " "));
+  return std::ranges::max(stalls_ms);
+}
+
+TEST(CoincidingFaults, MeetP9WithoutAnElection) {
+  EXPECT_LT(measure_longest_stall_of_coinciding_faults(/*has_election=*/false), 5000);
+}
+
+TEST(CoincidingFaults, MeetP9WithAnElection) {
+  const int64_t stall_ms = measure_longest_stall_of_coinciding_faults(/*has_election=*/true);
+  EXPECT_LT(stall_ms, 7000);
+  expect_known_bug("SVC-36", [&] { EXPECT_LT(stall_ms, 5000); });
 }
 
 }  // namespace
