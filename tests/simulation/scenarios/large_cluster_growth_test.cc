@@ -98,15 +98,22 @@ TEST_F(LargeClusterGrowth, WaitingNodesJoinUnderTheNextLeader) {
   leader.start();
 }
 
-class NewPoolGrowth : public LargeClusterGrowth {
+// The parameter is whether the pool is erasure-coded.
+class NewPoolGrowth : public LargeClusterGrowth, public testing::WithParamInterface<bool> {
  protected:
-  NewPoolGrowth() : LargeClusterGrowth({.name = "default", .pg_count = 2, .is_autoscaled = true}) {}
+  NewPoolGrowth() : LargeClusterGrowth(make_pool_request()) {}
+
+  static CreatePoolRequest make_pool_request() {
+    CreatePoolRequest request{.name = "default", .pg_count = 2, .is_autoscaled = true};
+    if (GetParam()) request.coding = {ErasureProfile{2, 3}, 0s, 8};
+    return request;
+  }
 
   uint32_t count_pgs() { return get_pg_count(*cluster.get_latest_map()->find_pool(PoolId{1})); }
 };
 
 // The holders of the first pgs have six generations of children before any child has copied.
-TEST_F(NewPoolGrowth, BulkLoadSpreadsAtOnceAndSurvivesTheLossOfAFirstHolder) {
+TEST_P(NewPoolGrowth, BulkLoadSpreadsAtOnceAndSurvivesTheLossOfAFirstHolder) {
   SimulatedNode& holder = cluster.get_node(cluster.get_replica_set(cluster.locate_key("0"))[0]);
   EXPECT_LT(put_until([&] { return count_pgs() > 2; }, 2ms), 4s);
   EXPECT_LT(put_until([&] { return count_pgs() >= 128; }, 2ms), 500ms);
@@ -115,6 +122,8 @@ TEST_F(NewPoolGrowth, BulkLoadSpreadsAtOnceAndSurvivesTheLossOfAFirstHolder) {
   expect_no_failed_put();
   holder.start();
 }
+
+INSTANTIATE_TEST_SUITE_P(Pools, NewPoolGrowth, testing::Bool());
 
 }  // namespace
 }  // namespace reckon::simulation
