@@ -61,12 +61,18 @@ class ChildProcess {
 };
 
 // CPU time shows a long loop iteration even on a busy machine.
-Task<void> observe_monitor(EventLoop& loop, const Monitor& monitor, Progress& progress) {
+Task<void> observe_monitor(EventLoop& loop, const Monitor& monitor, MonitorId id,
+                           Progress& progress) {
   for (bool was_leader = false;;) {
     const Duration start_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     co_await sleep_for(loop, kPollInterval);
-    raise_maximum(progress.max_stall, read_clock(CLOCK_THREAD_CPUTIME_ID) - start_time);
-    progress.election_count += !std::exchange(was_leader, monitor.is_leader()) && was_leader;
+    const Duration end_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+    raise_maximum(progress.max_stall, end_time - start_time);
+    progress.loop_cpu_times[id.value] = end_time;
+    if (!std::exchange(was_leader, monitor.is_leader()) && was_leader) {
+      ++progress.election_count;
+      progress.leader_index = id.value;
+    }
   }
 }
 
@@ -88,7 +94,7 @@ void run_monitor(const Setup& setup, Progress& progress, MonitorId id) {
   const auto monitor = Monitor::start(options, loop, transport, *file_system);
   RECKON_ASSERT(monitor, "{}", monitor.error().message);
   TaskScope tasks;
-  tasks.spawn(observe_monitor(loop, **monitor, progress));
+  tasks.spawn(observe_monitor(loop, **monitor, id, progress));
   RECKON_ASSERT(loop.run());
 }
 
@@ -99,8 +105,9 @@ class Benchmark {
       : setup_(setup), progress_(progress), monitors_(monitors) {}
 
   void run_phases() {
-    fmt::print("{:15}{:>7}{:>8}{:>7}{:>7}{:>7}{:>10}{:>6}{:>10}{:>7}\n", "phase", "s", "calls/s",
-               "leader", "other", "epochs", "elections", "stall", "heartbeat", "late");
+    fmt::print("{:15}{:>7}{:>8}{:>7}{:>5}{:>9}{:>5}{:>7}{:>10}{:>6}{:>10}{:>7}\n", "phase", "s",
+               "calls/s", "leader", "loop", "follower", "loop", "epochs", "elections", "stall",
+               "heartbeat", "late");
     std::fflush(stdout);
     run_task(update_map());
     measure_phase("registrations", register_nodes());
@@ -131,12 +138,24 @@ class Benchmark {
     loop_.stop();
   }
 
-  // Prints the CPU use of the two busiest monitors, the longest loop iteration of any and the
-  // slowest heartbeat, both in ms, and the share of the heartbeats that did not renew a lease in
-  // time.
+  struct CpuTimes {
+    Duration process;
+    Duration loop;
+  };
+
+  std::vector<CpuTimes> read_cpu_times() const {
+    std::vector<CpuTimes> times;
+    for (uint32_t id = 0; id < kMonitorCount; ++id) {
+      times.push_back({monitors_[id].get_cpu_time(), progress_.loop_cpu_times[id]});
+    }
+    return times;
+  }
+
+  // Prints the CPU use of the final leader and of the busier follower, each with that of its event
+  // loop alone; the longest loop iteration of any monitor and the slowest heartbeat, both in ms;
+  // and the share of the heartbeats that did not renew a lease in time.
   void measure_phase(std::string_view name, Task<void> task) {
-    std::array<Duration, kMonitorCount> cpu_times{};
-    std::ranges::transform(monitors_, cpu_times.begin(), &ChildProcess::get_cpu_time);
+    const std::vector<CpuTimes> start_cpu_times = read_cpu_times();
     const MonotonicTime start_time = loop_.get_time();
     const Epoch start_epoch = map_->get_epoch();
     progress_.operation_count = progress_.heartbeat_count = progress_.renewal_count = 0;
@@ -145,16 +164,20 @@ class Benchmark {
     run_task(std::move(task));
 
     const std::chrono::duration<double> elapsed = loop_.get_time() - start_time;
+    std::vector<CpuTimes> cpu_times = read_cpu_times();
     for (uint32_t id = 0; id < kMonitorCount; ++id) {
-      cpu_times[id] = monitors_[id].get_cpu_time() - cpu_times[id];
+      cpu_times[id].process -= start_cpu_times[id].process;
+      cpu_times[id].loop -= start_cpu_times[id].loop;
     }
-    std::ranges::sort(cpu_times, std::greater());
+    const CpuTimes leader = std::exchange(cpu_times[progress_.leader_index], {});
+    const CpuTimes follower = std::ranges::max(cpu_times, {}, &CpuTimes::process);
     const uint64_t renewal_count = progress_.renewal_count;
     const uint64_t heartbeat_count = std::max<uint64_t>(progress_.heartbeat_count, 1);
     run_task(update_map());
-    fmt::print("{:15}{:7.2f}{:8.0f}{:6.1f}%{:6.1f}%{:7}{:10}{:6}{:10}{:6.1f}%\n", name,
-               elapsed.count(), progress_.operation_count / elapsed.count(),
-               100 * cpu_times[0] / elapsed, 100 * cpu_times[1] / elapsed,
+    fmt::print("{:15}{:7.2f}{:8.0f}{:6.0f}%{:4.0f}%{:8.0f}%{:4.0f}%{:7}{:10}{:6}{:10}{:6.1f}%\n",
+               name, elapsed.count(), progress_.operation_count / elapsed.count(),
+               100 * leader.process / elapsed, 100 * leader.loop / elapsed,
+               100 * follower.process / elapsed, 100 * follower.loop / elapsed,
                map_->get_epoch().value - start_epoch.value, progress_.election_count.load(),
                progress_.max_stall.load() / 1ms, progress_.max_heartbeat_latency.load() / 1ms,
                100 - 100.0 * renewal_count / heartbeat_count);
@@ -206,11 +229,7 @@ class Benchmark {
 
   // The leader is in that zone.
   Task<void> fail_zone() {
-    for (uint32_t id = 0; id < kMonitorCount; ++id) {
-      const auto status =
-          co_await admin_.messenger.call(setup_.addresses[id], GetMonitorStatusRequest{}, {});
-      if (status && status->role == "leader") paused_monitor_index_ = id;
-    }
+    paused_monitor_index_ = progress_.leader_index;
     monitors_[paused_monitor_index_].send_signal(SIGSTOP);
     progress_.silent_zone_index = paused_monitor_index_;
     admin_.leader.set_monitor(setup_.addresses[(paused_monitor_index_ + 1) % kMonitorCount]);

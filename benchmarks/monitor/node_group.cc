@@ -58,6 +58,11 @@ Task<void> NodeGroup::run_node(Node& node) {
         responder.send_reply({});
         tasks_.spawn(read_changed_tables(node, std::move(request.versions)));
       });
+  // The leader asks the nodes to witness its commits while a monitor lags.
+  node.messenger.register_handler<PersistCommitStampRequest>(
+      {Role::Monitor}, [this, &node](PersistCommitStampRequest /*request*/, const auto& responder) {
+        if (!is_silent(node)) responder.send_reply({.is_admitted = true});
+      });
   for (const Address& address : setup_.addresses) node.transport.connect(address, Channel::Control);
   node.leader.set_monitor(setup_.addresses[node.monitor_index]);
   const auto reply =

@@ -61,6 +61,10 @@ struct Progress {
   std::atomic<uint64_t> renewal_count = 0;
   std::atomic<Duration> max_heartbeat_latency;
   std::atomic<uint64_t> election_count = 0;
+  // The winner of the last election.
+  std::atomic<uint32_t> leader_index = 0;
+  // For each monitor, the CPU time of the thread that runs its event loop.
+  std::array<std::atomic<Duration>, kMonitorCount> loop_cpu_times;
   // The most CPU time that a monitor has used between two runs of a timer.
   std::atomic<Duration> max_stall;
 };

@@ -5,6 +5,7 @@
 #include "common/allocation_failure.h"
 #include "common/event_counter.h"
 #include "common/result.h"
+#include "net/parallel_loop.h"
 #include "runtime/address.h"
 
 namespace reckon {
@@ -19,6 +20,8 @@ constexpr uint64_t kClientStepCost = 4;
 // iteration is limited, so that backpressure still ends the turn of a peer that reads quickly.
 constexpr size_t kEarlyFlushSize = 60 * kKiB;
 constexpr int kMaxEarlyFlushCount = 32;
+// Writes to this many connections take about ten times as long as waking a thread.
+constexpr size_t kMinFlushCountPerThread = 48;
 // A transport may have this many sockets when the process is at its limit.
 constexpr size_t kMinSocketCount = 6;
 constexpr Duration kSocketRetryDelay = 2ms;
@@ -435,6 +438,7 @@ void TlsTransport::schedule_output() {
 void TlsTransport::run_output() {
   is_output_scheduled_ = false;
   early_flush_count_ = 0;
+  if (should_flush_in_parallel()) flush_in_parallel();
   for (const ConnectionId id : flush_queue_) {
     if (Connection* connection = connections_.find(id)) {
       connection->is_flush_scheduled = false;
@@ -453,6 +457,34 @@ void TlsTransport::run_output() {
   });
   if (!bulk_queue_.is_empty()) run_bulk_steps();
   if (!handshake_queue_.is_empty() || !bulk_queue_.is_empty()) schedule_output();
+}
+
+// A monitor answers heartbeats in batches. With thousands of nodes, one write for each would take
+// half of its loop's time (journal/monitor-load.md).
+bool TlsTransport::should_flush_in_parallel() const {
+  return key_.role == Role::Monitor && flush_queue_.size() >= 2 * kMinFlushCountPerThread &&
+         !loop_.has_failed() && loop_.detect_busy_loop();
+}
+
+// The loop waits for the threads, so each stream has one user at a time.
+void TlsTransport::flush_in_parallel() {
+  RECKON_COUNT_EVENT("net_parallel_flush");
+  std::vector<std::pair<Connection*, Result<void>>> flushes;
+  flushes.reserve(flush_queue_.size());
+  for (const ConnectionId id : flush_queue_) {
+    if (Connection* connection = connections_.find(id))
+      flushes.emplace_back(connection, Result<void>());
+  }
+  const size_t worker_count =
+      std::min(flush_queue_.size() / kMinFlushCountPerThread - 1, kMaxFlushThreadCount);
+  net::run_in_parallel(flush_threads_, worker_count, flushes.size(), [&](size_t index) {
+    net::FrameStream& stream = flushes[index].first->stream;
+    if (stream.has_io_threads() || stream.get_queued_size() >= kMinBulkSize) return;
+    flushes[index].second = catch_allocation_failure([&] { return stream.flush(); });
+  });
+  for (const auto& [connection, result] : flushes) {
+    if (!result) close_connection(*connection, result.error());
+  }
 }
 
 bool TlsTransport::is_between_nodes(const Connection& connection) const {

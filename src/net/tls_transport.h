@@ -7,6 +7,7 @@
 #include "net/event_loop.h"
 #include "net/handshake_queue.h"
 #include "net/listener.h"
+#include "net/thread_pool.h"
 #include "net/transport_options.h"
 #include "net/udp/udp_host.h"
 #include "runtime/transport.h"
@@ -58,6 +59,8 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
  private:
   using Connection = net::Connection;
 
+  static constexpr size_t kMaxFlushThreadCount = 3;
+
   size_t get_accept_limit() const override;
   void handle_accept(FileDescriptor socket, Address peer_address) override;
   bool evict_connection() override;
@@ -83,6 +86,9 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void flush_small_frames(Connection& connection);
   void schedule_output();
   void run_output();
+  bool should_flush_in_parallel() const;
+  // Writes the small frames of the connections in `flush_queue_`, which stay in that queue.
+  void flush_in_parallel();
 
   bool is_between_nodes(const Connection& connection) const;
   net::IoThreadPool::Share get_share(const Connection& connection) const;
@@ -128,6 +134,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   FairQueue<ConnectionId> bulk_queue_;
   bool is_output_scheduled_ = false;
   int early_flush_count_ = 0;
+  net::ThreadPool flush_threads_{kMaxFlushThreadCount};
   LifetimeGuard guard_;
 };
 
