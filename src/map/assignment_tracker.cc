@@ -88,15 +88,20 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
 
   // An ineligible node only leaves its pgs. The last members are checked when it returns.
   const bool is_eligible = find_eligible_node(*map, node_id_) != nullptr;
-  const FailedNodes failed_members(is_eligible ? find_failed_members(*map) : std::vector<NodeId>());
+  const std::vector<NodeId> failed_ids =
+      is_eligible ? find_failed_members(*map) : std::vector<NodeId>();
+  const FailedNodes failed_members(failed_ids);
   if (is_eligible) last_eligible_map_ = map;
-  is_eligible_ = is_eligible;
+  const bool was_eligible = std::exchange(is_eligible_, is_eligible);
   rack_peers_ = is_eligible ? RackPeers(*map, *find_eligible_node(*map, node_id_)) : RackPeers();
   const uint32_t rack_count = map->get_rack_count(Eligibility::UpAndIn);
   const bool has_lost_rack =
       previous_map && rack_count < previous_map->get_rack_count(Eligibility::UpAndIn);
+  const bool needs_every_pool = !was_eligible || have_zones_changed || has_lost_rack ||
+                                previous_map->get_shared_settings() != map->get_shared_settings();
 
-  for (const PoolInfo& pool : map->get_pools()) {
+  for (const PoolInfo* const selected_pool : select_pools(failed_ids, needs_every_pool)) {
+    const PoolInfo& pool = *selected_pool;
     const PoolInfo* const previous_pool = previous_map ? previous_map->find_pool(pool.id) : nullptr;
     const bool is_same_pool =
         previous_pool == &pool || (previous_pool != nullptr && *previous_pool == pool);
@@ -131,6 +136,19 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
   }
 }
 
+std::vector<const PoolInfo*> AssignmentTracker::select_pools(std::span<const NodeId> failed_members,
+                                                             bool needs_every_pool) {
+  for (const NodeId id : failed_members) needs_every_pool |= recorded_peers_.erase(id) > 0;
+  std::vector<const PoolInfo*> pools;
+  if (needs_every_pool) {
+    for (const PoolInfo& pool : map_->get_pools()) pools.push_back(&pool);
+  } else {
+    for (const PoolId id : placed_pools_) pools.push_back(map_->find_pool(id));
+  }
+  pool_visit_count_ += pools.size();
+  return pools;
+}
+
 std::vector<NodeId> AssignmentTracker::find_failed_members(const ClusterMap& map) const {
   if (!last_eligible_map_) return {};
   std::vector<NodeId> failed_members;
@@ -152,6 +170,7 @@ void AssignmentTracker::drop_deleted_pools(const ClusterMap& map,
   std::erase_if(pools_, [&](const auto& entry) {
     const auto& [pool_id, state] = entry;
     if (map.find_pool(pool_id) != nullptr) return false;
+    placed_pools_.erase(pool_id);
     for (const PgId pg : std::views::keys(state.memberships)) changes.push_back({pg, {}});
     return true;
   });
@@ -167,10 +186,12 @@ void AssignmentTracker::place_pg(const ClusterMap& map, PgId pg, PoolState& stat
       map.get_rack_count(Eligibility::UpAndIn) >= replica_count &&
       !state.memberships.contains(pg)) {
     if (const std::optional<NodeId> peer = rack_peers_.find_better_peer(pg)) {
+      recorded_peers_.insert(*peer);
       return state.last_members.set_members(*ordinal, {*peer}, /*replica_count=*/1);
     }
   }
   const ReplicaSet replica_set = compute_replica_set(map, pg);
+  placed_pools_.insert(pg.pool);
   if (is_eligible_ && ordinal) state.last_members.set_members(*ordinal, replica_set, replica_count);
 
   if (!absl::c_linear_search(replica_set, node_id_)) {

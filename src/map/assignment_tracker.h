@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 
@@ -23,7 +24,7 @@ struct PgAssignment {
 // therefore remembers the members that each pg had when it was last placed, and
 // places a pg of other nodes again only when one of them fails (journal/assignment-tracking.md).
 // For most pgs it need not even find the members: one better node of its own rack takes their
-// place, so the failure of another rack concerns few pgs.
+// place, so the failure of another rack concerns few pgs, and few of thousands of small pools.
 // Depleted zones are the exception, so a change to them places every pg of a zone pool again.
 class AssignmentTracker {
  public:
@@ -42,6 +43,8 @@ class AssignmentTracker {
 
   // Returns how many times advance_map() has placed a pg.
   uint64_t get_placement_count() const { return placement_count_; }
+  // Returns how many times advance_map() has searched a pool for pgs to place.
+  uint64_t get_pool_visit_count() const { return pool_visit_count_; }
 
  private:
   struct Membership {
@@ -66,6 +69,10 @@ class AssignmentTracker {
 
   // Sets `pending_pgs_` to the pgs whose membership may differ in `map`.
   void select_pending_pgs(const MapPointer& map);
+  // Returns, sorted by id, the pools that may have a pg to place. `needs_every_pool` may be false
+  // only if the pools are unchanged, and all last members but `failed_members` are valid.
+  std::vector<const PoolInfo*> select_pools(std::span<const NodeId> failed_members,
+                                            bool needs_every_pool);
   // Requires that the node is eligible in `map`.
   std::vector<NodeId> find_failed_members(const ClusterMap& map) const;
   void drop_deleted_pools(const ClusterMap& map, std::vector<PgAssignment>& changes);
@@ -83,7 +90,12 @@ class AssignmentTracker {
   // The newest map in which the node was eligible. Every last member is valid in it.
   MapPointer last_eligible_map_;
   std::map<PoolId, PoolState> pools_;
+  // A pool outside this set has no membership, and its last members are all in `recorded_peers_`.
+  absl::btree_set<PoolId> placed_pools_;
+  // Includes each rack peer that stands in for the members of a pg.
+  absl::btree_set<NodeId> recorded_peers_;
   uint64_t placement_count_ = 0;
+  uint64_t pool_visit_count_ = 0;
 };
 
 }  // namespace reckon

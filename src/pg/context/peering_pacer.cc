@@ -25,7 +25,15 @@ double get_serving_weight(const ClusterMap& map, NodeId id) {
              : 0;
 }
 
-double estimate_moved_replica_count(const ClusterMap& previous_map, const ClusterMap& map) {
+double count_replicas(const ClusterMap& map) {
+  double count = 0;
+  for (const PoolInfo& pool : map.get_pools()) {
+    count += static_cast<double>(get_pg_count(pool)) * pool.replica_count;
+  }
+  return count;
+}
+
+double estimate_moved_share(const ClusterMap& previous_map, const ClusterMap& map) {
   double total_weight = 0;
   double moved_weight = 0;
   for (const NodeInfo& node : map.get_nodes()) {
@@ -37,12 +45,7 @@ double estimate_moved_replica_count(const ClusterMap& previous_map, const Cluste
     moved_weight +=
         has_restarted ? std::max(previous_weight, weight) : std::abs(weight - previous_weight);
   }
-  if (moved_weight == 0) return 0;
-  double replica_count = 0;
-  for (const PoolInfo& pool : map.get_pools()) {
-    replica_count += static_cast<double>(get_pg_count(pool)) * pool.replica_count;
-  }
-  return replica_count * moved_weight / total_weight;
+  return moved_weight == 0 ? 0 : moved_weight / total_weight;
 }
 
 // Each split adds one pg, and two pgs peer.
@@ -62,9 +65,13 @@ double count_new_children(const ClusterMap& previous_map, const ClusterMap& map)
 
 void PeeringPacer::advance_map(const MapPointer& map) {
   const MapPointer previous_map = std::exchange(map_, map);
+  if (!previous_map || previous_map->get_shared_settings() != map->get_shared_settings()) {
+    pg_count_ = count_pgs(*map);
+    replica_count_ = count_replicas(*map);
+  }
   if (!previous_map) return;
   const MonotonicTime now = scheduler_.get_time();
-  const double moved_count = estimate_moved_replica_count(*previous_map, *map);
+  const double moved_count = replica_count_ * estimate_moved_share(*previous_map, *map);
   add_moved_pgs(moved_count);
   backlog_ -= std::min<decltype(backlog_)>(
       backlog_, kEagerRateFactor * (now - std::exchange(backlog_time_, now)));
@@ -84,7 +91,7 @@ void PeeringPacer::add_moved_pgs(double count) {
       std::max(pacing_end_time_, now) - now + count * options_.idle_peering_interval;
   pacing_end_time_ =
       now + std::chrono::duration_cast<Duration>(std::min<std::chrono::duration<double>>(
-                duration, count_pgs(*map_) * options_.idle_peering_interval));
+                duration, pg_count_ * options_.idle_peering_interval));
 }
 
 Duration PeeringPacer::draw_empty_pg_delay() {

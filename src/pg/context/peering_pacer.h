@@ -48,6 +48,9 @@ class PeeringPacer {
   const PgOptions& options_;
   MonotonicTime last_start_time_ = MonotonicTime::min();
   MapPointer map_;
+  // Of all pools of `map_`. Most epochs change no pool, and then do not count them again.
+  int64_t pg_count_ = 0;
+  double replica_count_ = 0;
   // A leaky bucket of `idle_peering_interval` for each moved pg, and the time of its last update.
   std::chrono::duration<double> backlog_{};
   MonotonicTime backlog_time_ = scheduler_.get_time();

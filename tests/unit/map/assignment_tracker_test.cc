@@ -120,6 +120,19 @@ RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgOfAZonePool, ()) {
                           .value());
 }
 
+MapPointer add_single_pg_pools(const MapPointer& map, uint32_t pool_count) {
+  MapEditor editor(map);
+  for (uint32_t index = 0; index < pool_count; ++index) {
+    EXPECT_TRUE(editor.create_pool({.name = fmt::format("bucket{}", index), .pg_count = 1}));
+  }
+  return editor.build_map();
+}
+
+RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgOfManySmallPools, ()) {
+  check_trackers_from(add_single_pg_pools(
+      make_synthetic_map({.node_count = 24, .rack_count = 4, .pg_count = 1}).value(), 12));
+}
+
 RC_GTEST_PROP(AssignmentTracker, ReportsEveryPgOfAPoolWhosePlacementFieldsChange, ()) {
   const auto make_map = [](uint32_t pg_count, uint32_t replica_count) {
     return make_synthetic_map({.node_count = 12,
@@ -170,6 +183,34 @@ TEST(AssignmentTracker, PlacesFewPgsWhenAnotherRackFirstFails) {
   EXPECT_TRUE(std::ranges::equal(tracker.advance_map(next), find_changed_pgs(*map, *next, {1}), {},
                                  &PgAssignment::pg));
   EXPECT_LT(tracker.get_placement_count(), 32768 + 300);
+}
+
+TEST(AssignmentTracker, VisitsEveryPoolOnlyWhenARackPeerFirstFails) {
+  constexpr uint32_t kPoolCount = 1000;
+  MapPointer map = add_single_pg_pools(make_synthetic_map({.pg_count = 1}).value(), kPoolCount - 1);
+  const NodeId id{1};
+  AssignmentTracker tracker(id);
+  tracker.advance_map(map);
+  const auto count_visits = [&](const MapDelta& delta) {
+    const MapPointer previous_map = std::exchange(map, apply_delta(map, delta).value());
+    const uint64_t previous_count = tracker.get_pool_visit_count();
+    EXPECT_TRUE(std::ranges::equal(tracker.advance_map(map),
+                                   find_changed_pgs(*previous_map, *map, id), {},
+                                   &PgAssignment::pg));
+    return tracker.get_pool_visit_count() - previous_count;
+  };
+  // The node is the best of its rack of 40 for about 25 pgs.
+  EXPECT_LT(count_visits(make_flap_delta(map, "rack0")), kPoolCount / 20);
+
+  MapEditor editor(map);
+  for (const NodeInfo& node : map->get_nodes()) {
+    if (node.rack != "rack1" || node.id == id || node.id.value % 2 == 0) continue;
+    NodeLiveness liveness = map->get_liveness(node.id);
+    liveness.is_up = false;
+    ASSERT_TRUE(editor.set_liveness(node.id, liveness));
+  }
+  EXPECT_EQ(count_visits(editor.build_delta()), kPoolCount);
+  EXPECT_LT(count_visits(make_flap_delta(map, "rack0")), kPoolCount / 10);
 }
 
 TEST(AssignmentTracker, JoinsItsRackPeerOnceTooFewRacksAreUp) {
