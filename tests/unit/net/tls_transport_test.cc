@@ -1,3 +1,4 @@
+#include "common/event_counter.h"
 #include "runtime/deferred_check.h"
 #include "unit/net/transport_fixture.h"
 
@@ -50,6 +51,48 @@ TEST_F(TlsTransportTest, SendsABoundedPartOfManySmallFramesBeforeTheIterationEnd
   EXPECT_LT(client.transport.get_statistics().sent_bytes, 2 * kMiB);
   run_until([&] { return client.frames.size() == 1 + kFrameCount; });
   EXPECT_TRUE(std::ranges::is_sorted(client.frames, {}, &Frame::call_id));
+}
+
+TEST_F(TlsTransportTest, BusyMonitorFlushesManyConnectionsInParallel) {
+  constexpr size_t kClientCount = 200;
+  constexpr uint64_t kRoundCount = 5;
+  AccessKey monitor_key = make_key("monitor", 'm');
+  monitor_key.role = Role::Monitor;
+  RecordingPeer& server = add_server("127.0.0.1", {}, monitor_key);
+  keys_.front().role = Role::Node;
+  std::map<ConnectionId, RecordingPeer*> clients;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    RecordingPeer& client = add_client(keys_.front());
+    exchange_frames(client, Channel::Control);
+    client.frames.clear();
+    clients[server.last_connection] = &client;
+  }
+  const auto make_notice = [](ConnectionId connection, uint64_t round) {
+    // The last body is too large for the threads.
+    Frame frame = make_request(connection.value * kRoundCount + round,
+                               round * kMinBulkSize / (kRoundCount - 1));
+    frame.kind = FrameKind::Notice;
+    return frame;
+  };
+
+  const uint64_t initial_count = get_event_counter("net_parallel_flush");
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    // The loop counts all time outside its waits as busy.
+    std::this_thread::sleep_for(2 * net::BusyDetector::kTimeConstant);
+    for (const auto& [connection, client] : clients) {
+      server.transport.send(connection, make_notice(connection, round));
+    }
+    if (round == 1) server.transport.close(clients.extract(clients.begin()).key());
+    run_until([&] {
+      return std::ranges::all_of(
+          clients, [&](const auto& entry) { return entry.second->frames.size() > round; });
+    });
+    for (const auto& [connection, client] : clients) {
+      ASSERT_TRUE(client->frames.back().body == make_notice(connection, round).body);
+    }
+  }
+  EXPECT_EQ(get_event_counter("net_parallel_flush") - initial_count, kRoundCount);
+  EXPECT_EQ(server.disconnects.size(), 1);
 }
 
 TEST_F(TlsTransportTest, ReverseConnectionIsAnOpenDataConnection) {
