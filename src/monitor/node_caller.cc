@@ -9,18 +9,16 @@ constexpr size_t kNodeRelayCount = 3;
 
 std::vector<Destination> select_relays(const MonitorContext& context, NodeId target_id) {
   const ClusterMap& map = *context.state.get_map();
-  std::vector<Destination> relays;
+  std::vector<const NodeInfo*> nodes;
   for (const NodeInfo& node : map.get_nodes()) {
-    if (node.id != target_id && map.get_liveness(node.id).is_up) {
-      relays.emplace_back(node.id, node.address);
-    }
+    if (node.id != target_id && map.get_liveness(node.id).is_up) nodes.push_back(&node);
   }
-  const size_t node_count = std::min(kNodeRelayCount, relays.size());
-  for (size_t index = 0; index < node_count; ++index) {
-    const size_t offset = context.scheduler.generate_random() % (relays.size() - index);
-    std::swap(relays[index], relays[index + offset]);
+  std::vector<Destination> relays;
+  for (size_t index = 0; index < std::min(kNodeRelayCount, nodes.size()); ++index) {
+    const size_t offset = context.scheduler.generate_random() % (nodes.size() - index);
+    std::swap(nodes[index], nodes[index + offset]);
+    relays.emplace_back(nodes[index]->id, nodes[index]->address);
   }
-  relays.erase(relays.begin() + static_cast<ptrdiff_t>(node_count), relays.end());
   for (const auto& [id, address] : context.replica.get_members()) {
     if (id != context.options.id) relays.emplace_back(id, address);
   }

@@ -1,5 +1,7 @@
 #include "monitor/liveness/failure_detector.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "common/event_counter.h"
 #include "map/feature_level.h"
 #include "monitor/liveness/isolated_nodes.h"
@@ -28,9 +30,9 @@ constexpr size_t kWidespreadReportPercent = 1;
 
 // Returns whether `node_ids` are more than one failed rack and a few failed nodes explain. The
 // likely cause is then overload or the monitors' own network, which marking nodes down would
-// worsen.
-bool is_widespread(const ClusterMap& map, const std::set<NodeId>& node_ids, size_t percent) {
-  std::map<std::string_view, size_t> rack_counts;
+// worsen. `node_ids` are distinct.
+bool is_widespread(const ClusterMap& map, std::span<const NodeId> node_ids, size_t percent) {
+  absl::flat_hash_map<std::string_view, size_t> rack_counts;
   size_t max_rack_count = 0;
   for (const NodeId id : node_ids) {
     max_rack_count = std::max(max_rack_count, ++rack_counts[map.find_node(id)->rack]);
@@ -240,9 +242,9 @@ Duration FailureDetector::compute_isolation_delay(const Observation& observation
 }
 
 bool FailureDetector::detect_silence(const ClusterMap& map) {
-  std::set<NodeId> late_nodes;
+  std::vector<NodeId> late_nodes;
   // Those of `late_nodes` whose heartbeats have resumed.
-  std::set<NodeId> delayed_nodes;
+  std::vector<NodeId> delayed_nodes;
   for (const NodeInfo& node : map.get_nodes()) {
     Observation& observation = get_observation(node.id);
     if (observation.process_fault) continue;
@@ -250,8 +252,8 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
     if (map.get_liveness(node.id).is_slow) continue;
     if (is_late(observation)) observation.late_until = now_ + options_.overload_duration;
     if (now_ < observation.late_until && map.get_liveness(node.id).is_up) {
-      late_nodes.insert(node.id);
-      if (!is_late(observation)) delayed_nodes.insert(node.id);
+      late_nodes.push_back(node.id);
+      if (!is_late(observation)) delayed_nodes.push_back(node.id);
     }
   }
 
@@ -288,41 +290,52 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
 void FailureDetector::detect_silent_rack(const ClusterMap& map, Duration timeout) {
   // The last heartbeats of nodes that failed together are up to one heartbeat interval apart.
   const Duration min_silence = timeout * 2 / 3;
-  std::set<NodeId> silent_nodes;
-  std::map<std::string_view, std::vector<Observation*>> observations_by_rack;
-  for (auto& [id, observation] : observations_) {
+  std::vector<NodeId> silent_nodes;
+  std::vector<NodeId> late_nodes;
+  for (const auto& [id, observation] : observations_) {
+    const bool is_silent =
+        !observation.process_fault && now_ - observation.heartbeat_time > min_silence;
+    if (is_silent) silent_nodes.push_back(id);
     // A burst that fills the link of one rack delays heartbeats in the other racks too.
-    if (now_ < observation.delayed_until && !map.get_liveness(id).is_slow) silent_nodes.insert(id);
-    if (observation.process_fault || now_ - observation.heartbeat_time <= min_silence) continue;
-    silent_nodes.insert(id);
-    observations_by_rack[map.find_node(id)->rack].push_back(&observation);
+    if (is_silent || (now_ < observation.delayed_until && !map.get_liveness(id).is_slow)) {
+      late_nodes.push_back(id);
+    }
   }
-  if (is_widespread(map, silent_nodes, kWidespreadSilencePercent)) return;
-  for (const auto& [rack, observations] : observations_by_rack) {
-    if (!is_rack_silent(map, rack, timeout)) continue;
+  if (silent_nodes.empty() || is_widespread(map, late_nodes, kWidespreadSilencePercent)) return;
+  for (const std::string_view rack : list_silent_racks(map, timeout)) {
     RECKON_COUNT_EVENT("monitor_silent_rack_detected");
-    for (Observation* const observation : observations) {
-      if (now_ >= observation->congested_until) observation->record_timeout();
+    for (const NodeId id : silent_nodes) {
+      Observation& observation = observations_.at(id);
+      if (map.find_node(id)->rack == rack && now_ >= observation.congested_until)
+        observation.record_timeout();
     }
   }
 }
 
-bool FailureDetector::is_rack_silent(const ClusterMap& map, std::string_view rack,
-                                     Duration timeout) const {
-  size_t node_count = 0;
-  size_t silent_count = 0;
-  std::set<std::string_view> silent_hosts;
+std::vector<std::string_view> FailureDetector::list_silent_racks(const ClusterMap& map,
+                                                                 Duration timeout) const {
+  struct Rack {
+    size_t node_count = 0;
+    size_t silent_count = 0;
+    std::set<std::string_view> silent_hosts;
+  };
+  absl::flat_hash_map<std::string_view, Rack> racks;
   for (const NodeInfo& node : map.get_nodes()) {
-    if (node.rack != rack) continue;
     const Duration silence = now_ - observations_.at(node.id).heartbeat_time;
     // An earlier failure is no evidence against the rest of the rack.
     if (silence > 2 * timeout) continue;
-    ++node_count;
+    Rack& rack = racks[node.rack];
+    ++rack.node_count;
     if (silence < timeout) continue;
-    ++silent_count;
-    silent_hosts.insert(node.host);
+    ++rack.silent_count;
+    rack.silent_hosts.insert(node.host);
   }
-  return 2 * silent_count > node_count && silent_hosts.size() >= kMinSilentHostCount;
+  std::vector<std::string_view> names;
+  for (const auto& [name, rack] : racks) {
+    if (2 * rack.silent_count > rack.node_count && rack.silent_hosts.size() >= kMinSilentHostCount)
+      names.push_back(name);
+  }
+  return names;
 }
 
 // Overload delays the heartbeats of every zone, so it does not extend this timeout.
@@ -456,7 +469,7 @@ bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
   // may hold every copy of a pg.
   const bool has_slow_flag = map.get_feature_level() >= kRelease05FeatureLevel;
   std::set<NodeId> excluded_nodes;
-  std::set<NodeId> recent_nodes;
+  std::vector<NodeId> recent_nodes;
   for (auto& [id, observation] : observations_) {
     if (observation.process_fault) continue;
     if (suspected.contains(id) || observation.reported_fault) {
@@ -465,7 +478,7 @@ bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
     }
     if (now_ < observation.recently_suspected_until &&
         !(has_slow_flag && has_slow_disk(observation))) {
-      recent_nodes.insert(id);
+      recent_nodes.push_back(id);
     }
   }
   if (is_widespread(map, recent_nodes, kWidespreadReportPercent)) {

@@ -119,7 +119,8 @@ class FailureDetector {
   bool detect_silence(const ClusterMap& map);
   // Suspects the silent nodes of a rack in which most nodes have been silent for `timeout`.
   void detect_silent_rack(const ClusterMap& map, Duration timeout);
-  bool is_rack_silent(const ClusterMap& map, std::string_view rack, Duration timeout) const;
+  // The order is unspecified.
+  std::vector<std::string_view> list_silent_racks(const ClusterMap& map, Duration timeout) const;
   // Suspects the silent nodes of a zone in which most are silent, while most other nodes are not.
   void detect_silent_zones(const ClusterMap& map);
   void delay_exits_in_silent_zone(std::span<Observation* const> zone_nodes);

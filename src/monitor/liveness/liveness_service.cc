@@ -1,5 +1,6 @@
 #include "monitor/liveness/liveness_service.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
@@ -28,10 +29,12 @@ bool can_return(const ReplicatedState& state, NodeId id, Epoch heartbeat_epoch) 
   return !record.last_down_event || heartbeat_epoch >= record.last_down_event->epoch;
 }
 
-bool is_rack_down(const ClusterMap& map, std::string_view rack) {
-  return std::ranges::none_of(map.get_nodes(), [&](const NodeInfo& node) {
-    return node.rack == rack && map.get_liveness(node.id).is_up;
-  });
+absl::flat_hash_set<std::string_view> list_up_racks(const ClusterMap& map) {
+  absl::flat_hash_set<std::string_view> racks;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (map.get_liveness(node.id).is_up) racks.insert(node.rack);
+  }
+  return racks;
 }
 
 // Returns whether `node_ids` would make a further pool writable, or too few hosts are up for any.
@@ -239,8 +242,10 @@ void LivenessService::evaluate_slow_nodes(const ClusterMap& map, Duration elapse
   for (const NodeInfo& node : map.get_nodes()) {
     const NodeLiveness liveness = map.get_liveness(node.id);
     if (!liveness.is_up || !liveness.is_in) continue;
-    SlowNodeDetector::Evidence& entry = evidence[node.id];
-    entry.last_event = context_.state.get_node_record(node.id).last_slow_event;
+    SlowNodeDetector::Evidence& entry = evidence.try_emplace(evidence.end(), node.id)->second;
+    if (const NodeRecord* const record = context_.state.find_node_record(node.id)) {
+      entry.last_event = record->last_slow_event;
+    }
     const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(node.id);
     if (heartbeat == nullptr) continue;
     entry.cpu = heartbeat->report.cpu;
@@ -282,11 +287,13 @@ void LivenessService::mark_absent_nodes_out(const ClusterMap& map, Duration elap
       absent_nodes_by_rack[node.rack].push_back(node.id);
     }
   }
+  if (absent_nodes_by_rack.empty()) return rack_down_durations_.clear();
+  const absl::flat_hash_set<std::string_view> up_racks = list_up_racks(map);
   std::erase_if(rack_down_durations_, [&](const auto& entry) {
-    return !absent_nodes_by_rack.contains(entry.first) || !is_rack_down(map, entry.first);
+    return !absent_nodes_by_rack.contains(entry.first) || up_racks.contains(entry.first);
   });
   for (const auto& [rack, absent_nodes] : absent_nodes_by_rack) {
-    const bool is_whole_rack = is_rack_down(map, rack);
+    const bool is_whole_rack = !up_racks.contains(rack);
     if (is_whole_rack && !evaluate_absent_rack(map, *map.find_node(absent_nodes[0]), elapsed)) {
       continue;
     }
