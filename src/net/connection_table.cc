@@ -24,7 +24,7 @@ void ConnectionTable::reserve_socket(Connection& connection) {
 void ConnectionTable::mark_established(Connection& connection) {
   unlink(connection);
   connection.state = Connection::State::Established;
-  if (!connection.is_control()) established_.push_back(connection);
+  if (connection.is_evictable()) established_.push_back(connection);
 }
 
 void ConnectionTable::mark_used(Connection& connection) {

@@ -31,6 +31,10 @@ struct Connection : boost::intrusive::list_base_hook<> {
     return is_inbound() ? stream.get_session().get_peer_key()->role == Role::Monitor
                         : !peer.server_id.get_node_id();
   }
+  // Of the Control connections, only a monitor's established ones to nodes may be closed at the
+  // connection limit. After one call to each node, they would otherwise leave no socket for
+  // requests.
+  bool is_evictable() const { return !is_control() || (!is_inbound() && !is_peer_monitor()); }
 
   enum class State : uint8_t { Opening, Established, Closed };
 
@@ -73,7 +77,7 @@ class ConnectionTable {
   Connection* find(ConnectionId id) const;
   Connection* find_outbound(const Destination& destination, Channel channel) const;
   Connection* find_reverse(const Destination& destination) const;
-  // Returns the least recently used connection, other than a Control connection. While more than a
+  // Returns the least recently used connection, among the evictable ones. While more than a
   // quarter of all connections are opening, returns the oldest of those instead, so that peers
   // without a key cannot displace the rest.
   Connection* find_eviction_candidate();

@@ -14,6 +14,8 @@ namespace {
 
 // Bounds how long normal descriptors delay timers, output and high-priority descriptors.
 constexpr Duration kMaxDispatchDuration = 2ms;
+// Replaces it while more descriptors of medium priority are ready than one poll collects.
+constexpr Duration kBackloggedDispatchDuration = 500us;
 // Bounds a chain of deferred callbacks, each deferring the next, within one iteration.
 constexpr int kMaxDeferredRoundCount = 8;
 
@@ -119,9 +121,12 @@ void EventLoop::arm_timer_descriptor() {
 }
 
 void EventLoop::dispatch_descriptors() {
-  while (!has_failed() && poller_.dispatch_next(Priority::High)) {
+  for (const Priority priority : {Priority::High, Priority::Medium}) {
+    while (!has_failed() && poller_.dispatch_next(priority)) {
+    }
   }
-  const Duration max_duration = kMaxDispatchDuration * emulated_process_count_;
+  Duration max_duration = kMaxDispatchDuration * emulated_process_count_;
+  if (poller_.was_medium_batch_full()) max_duration = kBackloggedDispatchDuration;
   const MonotonicTime deadline =
       get_time() + (std::exchange(is_normal_dispatch_limited_, false) ? 0s : max_duration);
   for (size_t batch_count = 1;; ++batch_count) {

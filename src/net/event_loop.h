@@ -60,7 +60,8 @@ class EventLoop final : public PollingScheduler {
   void watch_descriptor(int descriptor, uint32_t events, Callback<uint32_t> callback);
   void set_watched_events(int descriptor, uint32_t events);
   // High-priority descriptors are served first in each iteration, however many others are ready.
-  // They must be level-triggered.
+  // Those of medium priority follow, and shorten the turn of normal ones while a batch is full.
+  // Both must be level-triggered.
   void set_watch_priority(int descriptor, Priority priority);
   // Makes the next dispatch of normal descriptors serve only one, because high-priority work
   // remains.

@@ -57,13 +57,17 @@ void Poller::set_events(int descriptor, uint32_t events) {
   if (events == watch.events && !needs_rearming) return;
   watch.events = events;
   all_.update(EPOLL_CTL_MOD, watch);
-  if (watch.priority == Priority::High) high_priority_.update(EPOLL_CTL_MOD, watch);
+  if (watch.priority != Priority::Normal) find_set(watch.priority)->update(EPOLL_CTL_MOD, watch);
 }
 
 void Poller::set_priority(int descriptor, Priority priority) {
   Watch& watch = *watches_[descriptor];
-  if (std::exchange(watch.priority, priority) == priority) return;
-  high_priority_.update(priority == Priority::High ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, watch);
+  if (watch.priority == priority) return;
+  if (find_set(priority) == nullptr)
+    medium_priority_ = std::make_unique<EpollSet>(EpollSet{create_epoll()});
+  if (watch.priority != Priority::Normal) find_set(watch.priority)->update(EPOLL_CTL_DEL, watch);
+  watch.priority = priority;
+  if (priority != Priority::Normal) find_set(priority)->update(EPOLL_CTL_ADD, watch);
 }
 
 void Poller::remove(int descriptor) {
@@ -79,15 +83,22 @@ bool Poller::poll(bool may_block) {
     all_.wait(may_block ? -1 : 0);
     if (!all_.is_full) {
       high_priority_.ready_events = all_.ready_events;
+      if (medium_priority_) {
+        medium_priority_->ready_events = all_.ready_events;
+        medium_priority_->is_full = false;
+      }
       return !all_.ready_events.empty();
     }
   }
   high_priority_.wait(0);
+  if (medium_priority_) medium_priority_->wait(0);
   return true;
 }
 
 bool Poller::dispatch_next(Priority priority) {
-  auto& ready_events = (priority == Priority::High ? high_priority_ : all_).ready_events;
+  EpollSet* const set = find_set(priority);
+  if (set == nullptr) return false;
+  std::span<epoll_event>& ready_events = set->ready_events;
   while (!ready_events.empty()) {
     const epoll_event event = ready_events.front();
     ready_events = ready_events.subspan(1);
@@ -97,6 +108,11 @@ bool Poller::dispatch_next(Priority priority) {
     }
   }
   return false;
+}
+
+Poller::EpollSet* Poller::find_set(Priority priority) {
+  if (priority == Priority::Medium) return medium_priority_.get();
+  return priority == Priority::High ? &high_priority_ : &all_;
 }
 
 Poller::Watch* Poller::find_watch(const epoll_event& event, Priority priority) const {

@@ -16,11 +16,11 @@ namespace reckon::net {
 // negative.
 FileDescriptor adopt_descriptor_or_throw(int descriptor, const char* system_call);
 
-// Level-triggered readiness with two priorities. Normal descriptors are served round-robin, even if
-// the caller dispatches only some of them between polls.
+// Level-triggered readiness with three priorities. Normal descriptors are served round-robin, even
+// if the caller dispatches only some of them between polls.
 class Poller {
  public:
-  enum class Priority : uint8_t { Normal, High };
+  enum class Priority : uint8_t { Normal, Medium, High };
 
   // The most events that one poll collects.
   static constexpr size_t kBatchSize = 256;
@@ -38,6 +38,8 @@ class Poller {
   bool poll(bool may_block);
   // Returns whether the last collection may have omitted a ready descriptor.
   bool was_batch_full() const { return all_.is_full; }
+  // The same for the descriptors with Priority::Medium.
+  bool was_medium_batch_full() const { return medium_priority_ && medium_priority_->is_full; }
 
   // Runs the callback of the next ready descriptor with `priority`. Returns false if there is none.
   bool dispatch_next(Priority priority);
@@ -62,11 +64,15 @@ class Poller {
     void wait(int timeout_ms);
   };
 
+  // Returns the set that collects the events of `priority`, or null if it does not exist yet.
+  EpollSet* find_set(Priority priority);
   Watch* find_watch(const epoll_event& event, Priority priority) const;
 
   EpollSet all_;
-  // Polled only when one batch from `all_` may have missed a high-priority descriptor.
+  // These are polled only when one batch from `all_` may have missed one of their descriptors.
   EpollSet high_priority_;
+  // Created on first use, because most processes have no such descriptor.
+  std::unique_ptr<EpollSet> medium_priority_;
   uint32_t last_sequence_ = 0;
   // Indexed by descriptor.
   std::vector<std::unique_ptr<Watch>> watches_;

@@ -82,7 +82,7 @@ bool TlsTransport::try_reserve_socket(Connection& connection) {
            (count >= kMinSocketCount &&
             SocketReservation::get_process_count() >= options_.max_process_connection_count);
   };
-  while (is_at_limit() && !connection.is_control()) {
+  while (is_at_limit() && connection.is_evictable()) {
     Connection* idle =
         connections_.find_idle_connection(loop_.get_time() - options_.connect_timeout);
     if (idle == nullptr) return false;
@@ -325,7 +325,12 @@ void TlsTransport::finish_handshake(Connection& connection) {
       session.get_channel() == Channel::Data && is_between_nodes(connection);
   connection.is_high_priority = connection.is_control() || is_replication;
   if (connection.is_high_priority) {
-    loop_.set_watch_priority(connection.stream.get_socket().get(), EventLoop::Priority::High);
+    // Paxos and the relayed heartbeats must not queue behind thousands of nodes. A leader that is
+    // overloaded then delays only its own nodes, which move to the other monitors.
+    const bool is_node_of_monitor = key_.role == Role::Monitor && !connection.is_peer_monitor();
+    loop_.set_watch_priority(connection.stream.get_socket().get(), is_node_of_monitor
+                                                                       ? EventLoop::Priority::Medium
+                                                                       : EventLoop::Priority::High);
   }
   if (is_server_role(connection.is_inbound() ? session.get_peer_key()->role : key_.role)) {
     net::enable_fast_retransmission(connection.stream.get_socket(), options_.dead_peer_timeout);

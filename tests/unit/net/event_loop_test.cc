@@ -168,6 +168,30 @@ TEST(EventLoop, LimitedDispatchReturnsToHighPriorityDescriptorsSooner) {
   EXPECT_EQ(order, "HaHbHaHb");
 }
 
+TEST(EventLoop, BacklogOfMediumPriorityDelaysOnlyNormalDescriptors) {
+  constexpr size_t kBatchSize = net::Poller::kBatchSize;
+  EventLoop loop;
+  std::vector<FileDescriptor> descriptors;
+  std::string order;
+  const auto add_descriptors = [&](size_t count, char name, EventLoop::Priority priority) {
+    for (size_t index = 0; index < count; ++index) {
+      const int descriptor = descriptors.emplace_back(create_readable_descriptor()).get();
+      loop.watch_descriptor(descriptor, EPOLLIN, [&order, name](uint32_t) {
+        order += name;
+        // Without the backlog, up to four normal descriptors would share an iteration.
+        if (name == 'n') std::this_thread::sleep_for(500us);
+      });
+      loop.set_watch_priority(descriptor, priority);
+    }
+  };
+  add_descriptors(kBatchSize / 2, 'n', EventLoop::Priority::Normal);
+  add_descriptors(2 * kBatchSize, 'M', EventLoop::Priority::Medium);
+  add_descriptors(1, 'H', EventLoop::Priority::High);
+  const std::string iteration = "H" + std::string(kBatchSize, 'M') + "n";
+  loop.run_until([&] { return order.size() >= 3 * iteration.size(); });
+  EXPECT_EQ(order, iteration + iteration + iteration);
+}
+
 TEST(EventLoop, EmulatedProcessesReadAllTheirInputBeforeATimerFires) {
   EventLoop loop;
   loop.set_emulated_process_count(100'000);

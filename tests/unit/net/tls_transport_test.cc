@@ -232,6 +232,28 @@ TEST_F(TlsTransportTest, EvictsTheLeastRecentlyUsedConnectionButNeverControl) {
   EXPECT_EQ(exchange_frames(active), data);
 }
 
+TEST_F(TlsTransportTest, MonitorAcceptsAConnectionAfterCallsToMoreNodesThanItsLimit) {
+  constexpr uint32_t kNodeCount = 5;
+  keys_[1].role = Role::Monitor;
+  std::vector<Destination> nodes;
+  for (NodeId id; id.value < kNodeCount; ++id.value) {
+    add_server("127.0.0.1", id);
+    nodes.emplace_back(id, address_);
+  }
+  options_.max_connection_count = kNodeCount - 2;
+  RecordingPeer& monitor = add_server("127.0.0.1", {}, keys_[1]);
+  for (const Destination& node : nodes) {
+    const size_t reply_count = monitor.frames.size();
+    monitor.transport.send(monitor.transport.connect(node, Channel::Control), make_request(1));
+    run_until([&] { return monitor.frames.size() > reply_count; });
+  }
+  EXPECT_EQ(monitor.transport.get_statistics().connection_count, options_.max_connection_count);
+
+  RecordingPeer& client = add_client();
+  exchange_frames(client);
+  EXPECT_TRUE(client.disconnects.empty());
+}
+
 TEST_F(TlsTransportTest, ClosesTheLongestQueueAboveTheTotalLimit) {
   keys_[0].role = Role::Monitor;
   options_.max_queued_bytes = kMiB;
