@@ -77,6 +77,9 @@ Task<void> NodeGroup::run_node(Node& node) {
       node.monitor_index = (node.monitor_index + 1) % kMonitorCount;
     } else if (node.monitor_index != node.preferred_index && count % kHeartbeatsPerProbe == 0) {
       tasks_.spawn(send_heartbeat(node, node.preferred_index, reply.boot_id));
+    } else if (node.monitor_index != node.preferred_index && count % kHeartbeatsPerProbe == 1) {
+      const size_t index = select_fallback_monitor(node.id, kMonitorCount, node.preferred_index);
+      if (index != node.monitor_index) tasks_.spawn(send_heartbeat(node, index, reply.boot_id));
     }
     tasks_.spawn(send_heartbeat(node, node.monitor_index, reply.boot_id));
   }

@@ -31,7 +31,7 @@ class NodeGroup {
   };
 
   Task<void> run_node(Node& node);
-  // Follows HeartbeatSender, which also probes the preferred monitor.
+  // Follows HeartbeatSender, which also probes the preferred monitor and its fallback.
   Task<void> send_heartbeat(Node& node, uint32_t monitor_index, BootId boot_id);
   Task<void> watch_map(Node& node);
   void apply_update(Node& node, const MapUpdate& update);

@@ -51,14 +51,24 @@ Task<void> HeartbeatSender::move_to_preferred_monitor() {
     const std::optional<size_t> index = find_preferred_index();
     if (!index) {
       backoff.reset();
-    } else if (co_await probe_monitor(monitors_.get_addresses()[*index])) {
-      RECKON_COUNT_EVENT("node_moved_to_preferred_monitor");
-      monitor_index_ = *index;
-      record_leader_contact(get_monitor_address());
-    } else {
-      co_await sleep_for(scheduler_, backoff.get_next_delay(scheduler_));
+      continue;
     }
+    const size_t fallback_index =
+        select_fallback_monitor(options_.node_id, monitors_.get_addresses().size(), *index);
+    if (co_await try_move_to_monitor(*index)) continue;
+    co_await try_move_to_monitor(fallback_index);
+    co_await sleep_for(scheduler_, backoff.get_next_delay(scheduler_));
   }
+}
+
+Task<bool> HeartbeatSender::try_move_to_monitor(size_t index) {
+  const std::vector<Address>& addresses = monitors_.get_addresses();
+  const Address address = addresses[index % addresses.size()];
+  if (address == get_monitor_address() || !co_await probe_monitor(address)) co_return false;
+  RECKON_COUNT_EVENT("node_moved_to_preferred_monitor");
+  monitor_index_ = index;
+  record_leader_contact(get_monitor_address());
+  co_return true;
 }
 
 std::optional<size_t> HeartbeatSender::find_preferred_index() const {
@@ -77,12 +87,9 @@ std::optional<size_t> HeartbeatSender::find_preferred_index() const {
 
 Task<bool> HeartbeatSender::probe_monitor(Address address) {
   if (is_stalled(address)) co_return false;
-  const MonotonicTime send_time = scheduler_.get_time();
   const Result<HeartbeatReply> reply = co_await messenger_.call(
-      address, build_heartbeat(), {options_.leader_timeout, Channel::Control});
-  const Duration latency = scheduler_.get_time() - send_time;
-  co_return reply.has_value() &&
-      reply->has_reached_leader&& latency < options_.heartbeat_interval / 2;
+      address, build_heartbeat(), {options_.heartbeat_interval / 2, Channel::Control});
+  co_return reply.has_value() && reply->has_reached_leader;
 }
 
 HeartbeatRequest HeartbeatSender::build_heartbeat() {

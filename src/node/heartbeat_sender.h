@@ -13,7 +13,7 @@ namespace reckon {
 // node's other requests to the leader follow the path of its heartbeats.
 //
 // A new leader answers before its followers do, so an election moves most nodes to it. Each node of
-// a large cluster therefore moves on to its preferred monitor, once that one works.
+// a large cluster therefore moves on to its preferred monitor, or to a fallback until that works.
 class HeartbeatSender {
  public:
   class Handler {
@@ -38,6 +38,8 @@ class HeartbeatSender {
   // A node moves when the network or the monitors are slow, and must not then wait for a handshake.
   Task<void> maintain_standby_connections();
   Task<void> move_to_preferred_monitor();
+  // Returns false if the node already uses that monitor, or if the probe fails.
+  Task<bool> try_move_to_monitor(size_t index);
   // Returns nothing unless the node should move.
   std::optional<size_t> find_preferred_index() const;
   // Sends an additional heartbeat, and returns whether it has reached the leader without delay.

@@ -22,6 +22,11 @@ TEST(HeartbeatBalance, NewLeaderEndsUpWithHalfOfAShare) {
   SimulatedMonitor& leader = *cluster.find_leader();
   leader.crash(CrashMode::PowerLoss);
   cluster.run_for(20s);
+  senders.clear();
+  cluster.run_for(1s);
+  // Two nodes prefer the new leader. It also gets two or three of the five that prefer the old one.
+  EXPECT_THAT(senders[&cluster.find_leader()->get_machine()].size(), testing::AnyOf(4, 5));
+
   leader.start();
   cluster.run_for(30s);
 
