@@ -139,14 +139,14 @@ class Benchmark {
   }
 
   struct CpuTimes {
-    Duration process;
-    Duration loop;
+    Duration process{};
+    Duration loop{};
   };
 
-  std::vector<CpuTimes> read_cpu_times() const {
-    std::vector<CpuTimes> times;
+  std::array<CpuTimes, kMonitorCount> read_cpu_times() const {
+    std::array<CpuTimes, kMonitorCount> times;
     for (uint32_t id = 0; id < kMonitorCount; ++id) {
-      times.push_back({monitors_[id].get_cpu_time(), progress_.loop_cpu_times[id]});
+      times[id] = {monitors_[id].get_cpu_time(), progress_.loop_cpu_times[id]};
     }
     return times;
   }
@@ -155,7 +155,7 @@ class Benchmark {
   // loop alone; the longest loop iteration of any monitor and the slowest heartbeat, both in ms;
   // and the share of the heartbeats that did not renew a lease in time.
   void measure_phase(std::string_view name, Task<void> task) {
-    const std::vector<CpuTimes> start_cpu_times = read_cpu_times();
+    const std::array start_cpu_times = read_cpu_times();
     const MonotonicTime start_time = loop_.get_time();
     const Epoch start_epoch = map_->get_epoch();
     progress_.operation_count = progress_.heartbeat_count = progress_.renewal_count = 0;
@@ -164,7 +164,7 @@ class Benchmark {
     run_task(std::move(task));
 
     const std::chrono::duration<double> elapsed = loop_.get_time() - start_time;
-    std::vector<CpuTimes> cpu_times = read_cpu_times();
+    std::array cpu_times = read_cpu_times();
     for (uint32_t id = 0; id < kMonitorCount; ++id) {
       cpu_times[id].process -= start_cpu_times[id].process;
       cpu_times[id].loop -= start_cpu_times[id].loop;
