@@ -63,6 +63,9 @@ class EventLoop final : public PollingScheduler {
   // Those of medium priority follow, and shorten the turn of normal ones while a batch is full.
   // Both must be level-triggered.
   void set_watch_priority(int descriptor, Priority priority);
+  // Must precede any use of Priority::Medium. Like the constructor, it opens a descriptor or
+  // throws, so it belongs to the start of a process.
+  void enable_medium_priority() { poller_.enable_medium_priority(); }
   // Makes the next dispatch of normal descriptors serve only one, because high-priority work
   // remains.
   void limit_normal_dispatch() { is_normal_dispatch_limited_ = true; }

@@ -41,6 +41,10 @@ void Poller::EpollSet::wait(int timeout_ms) {
 
 Poller::Poller() : all_{create_epoll()}, high_priority_{create_epoll()} {}
 
+void Poller::enable_medium_priority() {
+  if (!medium_priority_) medium_priority_ = std::make_unique<EpollSet>(EpollSet{create_epoll()});
+}
+
 void Poller::add(int descriptor, uint32_t events, Callback<uint32_t> callback) {
   // Destructors call remove(), which therefore must not allocate.
   removed_watches_.reserve(std::bit_ceil(removed_watches_.size() + watch_count_ + 1));
@@ -63,8 +67,7 @@ void Poller::set_events(int descriptor, uint32_t events) {
 void Poller::set_priority(int descriptor, Priority priority) {
   Watch& watch = *watches_[descriptor];
   if (watch.priority == priority) return;
-  if (find_set(priority) == nullptr)
-    medium_priority_ = std::make_unique<EpollSet>(EpollSet{create_epoll()});
+  RECKON_ASSERT(find_set(priority) != nullptr, "Priority::Medium is not enabled");
   if (watch.priority != Priority::Normal) find_set(watch.priority)->update(EPOLL_CTL_DEL, watch);
   watch.priority = priority;
   if (priority != Priority::Normal) find_set(priority)->update(EPOLL_CTL_ADD, watch);

@@ -30,6 +30,7 @@ class Poller {
   // The contracts are those of EventLoop::watch_descriptor() and its related methods.
   void add(int descriptor, uint32_t events, Callback<uint32_t> callback);
   void set_events(int descriptor, uint32_t events);
+  void enable_medium_priority();
   void set_priority(int descriptor, Priority priority);
   void remove(int descriptor);
 
@@ -64,14 +65,14 @@ class Poller {
     void wait(int timeout_ms);
   };
 
-  // Returns the set that collects the events of `priority`, or null if it does not exist yet.
+  // Returns the set that collects the events of `priority`, or null if that is not enabled.
   EpollSet* find_set(Priority priority);
   Watch* find_watch(const epoll_event& event, Priority priority) const;
 
   EpollSet all_;
   // These are polled only when one batch from `all_` may have missed one of their descriptors.
   EpollSet high_priority_;
-  // Created on first use, because most processes have no such descriptor.
+  // Null in most processes, which have no such descriptor.
   std::unique_ptr<EpollSet> medium_priority_;
   uint32_t last_sequence_ = 0;
   // Indexed by descriptor.

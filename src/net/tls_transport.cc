@@ -54,7 +54,10 @@ Result<void> TlsTransport::listen(const Destination& self, KeyLookup key_lookup)
   server_id_ = self.server_id;
   key_lookup_ = std::move(key_lookup);
   listener_.emplace(loop_, std::move(*socket), static_cast<Handler&>(*this));
-  if (key_.role == Role::Monitor) tickets_.start_key_rotation();
+  if (key_.role == Role::Monitor) {
+    tickets_.start_key_rotation();
+    loop_.enable_medium_priority();
+  }
   return {};
 }
 
@@ -327,7 +330,8 @@ void TlsTransport::finish_handshake(Connection& connection) {
   if (connection.is_high_priority) {
     // Paxos and the relayed heartbeats must not queue behind thousands of nodes. A leader that is
     // overloaded then delays only its own nodes, which move to the other monitors.
-    const bool is_node_of_monitor = key_.role == Role::Monitor && !connection.is_peer_monitor();
+    const bool is_node_of_monitor =
+        listener_ && key_.role == Role::Monitor && !connection.is_peer_monitor();
     loop_.set_watch_priority(connection.stream.get_socket().get(), is_node_of_monitor
                                                                        ? EventLoop::Priority::Medium
                                                                        : EventLoop::Priority::High);

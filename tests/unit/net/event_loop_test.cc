@@ -171,6 +171,7 @@ TEST(EventLoop, LimitedDispatchReturnsToHighPriorityDescriptorsSooner) {
 TEST(EventLoop, BacklogOfMediumPriorityDelaysOnlyNormalDescriptors) {
   constexpr size_t kBatchSize = net::Poller::kBatchSize;
   EventLoop loop;
+  loop.enable_medium_priority();
   std::vector<FileDescriptor> descriptors;
   std::string order;
   const auto add_descriptors = [&](size_t count, char name, EventLoop::Priority priority) {

@@ -1,3 +1,5 @@
+#include <filesystem>
+
 #include "common/event_counter.h"
 #include "runtime/deferred_check.h"
 #include "unit/net/transport_fixture.h"
@@ -252,6 +254,20 @@ TEST_F(TlsTransportTest, MonitorAcceptsAConnectionAfterCallsToMoreNodesThanItsLi
   RecordingPeer& client = add_client();
   exchange_frames(client);
   EXPECT_TRUE(client.disconnects.empty());
+}
+
+TEST_F(TlsTransportTest, MonitorNeedsOnlyOneDescriptorForItsFirstNode) {
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  keys_[0].role = Role::Node;
+  keys_[1].role = Role::Monitor;
+  add_server("127.0.0.1", {}, keys_[1]);
+  RecordingPeer& node = add_client(keys_[0]);
+  const auto initial_count = count_descriptors();
+  exchange_frames(node, Channel::Control);
+  // This process has both ends of the connection.
+  EXPECT_EQ(count_descriptors() - initial_count, 2);
 }
 
 TEST_F(TlsTransportTest, ClosesTheLongestQueueAboveTheTotalLimit) {
