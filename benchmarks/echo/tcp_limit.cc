@@ -1,16 +1,12 @@
 // The limit of loopback TCP: 64-byte requests and replies of one size, with one system call for
 // each and no encryption, framing or storage.
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-
 #include <algorithm>
 #include <atomic>
 #include <deque>
 #include <thread>
 
-#include "common/assertion.h"
-#include "common/units.h"
+#include "loopback_sockets.h"
 #include "net/poller.h"
 #include "net/transport_options.h"
 
@@ -18,39 +14,7 @@ namespace reckon {
 namespace {
 
 constexpr ssize_t kRequestSize = 64;
-constexpr ssize_t kMaxReplySize = 64 * kKiB;
 constexpr Duration kDuration = 2s;
-
-int create_socket() {
-  const int socket = ::socket(AF_INET, SOCK_STREAM, 0);
-  RECKON_ASSERT(socket >= 0, "socket: {}", strerror(errno));
-  return socket;
-}
-
-void send_message(int socket, ssize_t size) {
-  static constexpr std::array<char, kMaxReplySize> kContent{};
-  RECKON_ASSERT(::send(socket, kContent.data(), size, 0) == size);
-}
-
-void receive_message(int socket, ssize_t size) {
-  std::array<char, kMaxReplySize> buffer;
-  RECKON_ASSERT(::recv(socket, buffer.data(), size, MSG_WAITALL) == size);
-}
-
-// Returns the client end and the server end. Both stay open until the process exits.
-std::pair<int, int> open_connection(int listener) {
-  sockaddr address{};
-  socklen_t address_size = sizeof address;
-  ::getsockname(listener, &address, &address_size);
-  const int client = create_socket();
-  RECKON_ASSERT(::connect(client, &address, address_size) == 0, "connect: {}", strerror(errno));
-  const int server = ::accept(listener, nullptr, nullptr);
-  const int enabled = 1;
-  for (const int socket : {client, server}) {
-    RECKON_ASSERT(::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled) == 0);
-  }
-  return {client, server};
-}
 
 struct Loop {
   net::Poller poller;
@@ -89,22 +53,13 @@ struct Loop {
     ::pthread_getcpuclockid(thread.native_handle(), &cpu_clock);
     thread.detach();
   }
-
-  double get_cpu_us() const {
-    timespec time{};
-    ::clock_gettime(cpu_clock, &time);
-    return time.tv_sec * 1e6 + time.tv_nsec / 1e3;
-  }
 };
 
 [[noreturn]] void measure_and_exit(size_t server_count, size_t client_count,
                                    size_t connection_count, size_t concurrency, size_t reply_size) {
   // Raises the descriptor limit.
   raise_descriptor_limit();
-  const int listener = create_socket();
-  const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  RECKON_ASSERT(::bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
-  RECKON_ASSERT(::listen(listener, 1) == 0);
+  const int listener = create_listener();
 
   std::vector<Loop> servers(server_count);
   std::vector<Loop> clients(client_count);
@@ -122,7 +77,7 @@ struct Loop {
   double cpu_us = 0;
   for (const Loop& server : servers) {
     reply_count += server.reply_count;
-    cpu_us += server.get_cpu_us();
+    cpu_us += read_cpu_clock_us(server.cpu_clock);
   }
   fmt::print("{{\"ops_per_s\": {}, \"server_cpu_us\": {}}}\n", reply_count / (kDuration / 1s),
              cpu_us / reply_count);
@@ -134,7 +89,7 @@ struct Loop {
 }  // namespace reckon
 
 int main(int argc, char** argv) {
-  if (argc != 6 || std::stoul(argv[5]) > reckon::kMaxReplySize) {
+  if (argc != 6 || std::stoul(argv[5]) > reckon::kMaxMessageSize) {
     fmt::print(
         stderr,
         "usage: tcp_limit SERVER_THREADS CLIENT_THREADS CONNECTIONS CONCURRENCY REPLY_BYTES\n");
