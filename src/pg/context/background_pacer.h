@@ -35,7 +35,8 @@ class BackgroundPacer {
 
  private:
   struct Samples {
-    // A running estimate of the 90th percentile without background work. 0 before the first sample.
+    // A running estimate of the 90th percentile without background work. 0 before the first such
+    // sample, as in a node that starts with a repair.
     Duration baseline{};
     // Of the current interval.
     uint32_t count = 0;
@@ -44,6 +45,7 @@ class BackgroundPacer {
     void update_baseline(Duration latency);
   };
 
+  Samples& get_samples(SampleKind kind) { return samples_[static_cast<size_t>(kind)]; }
   void adjust_window(MonotonicTime now);
 
   std::array<Samples, 4> samples_;
@@ -53,7 +55,9 @@ class BackgroundPacer {
   MonotonicTime traffic_end_time_ = MonotonicTime::min();
   // Until then, background work may delay a request.
   MonotonicTime work_end_time_ = MonotonicTime::min();
-  MonotonicTime interval_end_time_ = MonotonicTime::min();
+  MonotonicTime interval_start_time_;
+  // Of the steps that have ended since then.
+  uint64_t interval_bytes_ = 0;
 };
 
 }  // namespace reckon

@@ -28,6 +28,21 @@ class BackgroundPacerTest : public testing::Test {
     return run_requests(duration, Kind::Read, [=](double) { return latency; });
   }
 
+  // Runs steps of 16 KiB on a path with a round trip of 2 ms, beside reads that see no queue.
+  void run_steps(Duration duration, double bytes_per_second) {
+    constexpr double kStepBytes = 16 * kKiB;
+    double unrecorded_bytes = 0;
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
+      run_reads(10ms, 1ms);
+      const double window_bytes = pacer_.get_window(now_) * BackgroundPacer::kUnitBytes;
+      unrecorded_bytes +=
+          std::min<double>(bytes_per_second, window_bytes / (2ms / 1.0s)) * (10ms / 1.0s);
+      for (; unrecorded_bytes >= kStepBytes; unrecorded_bytes -= kStepBytes) {
+        pacer_.record_step(kStepBytes, 2ms, now_);
+      }
+    }
+  }
+
   BackgroundPacer pacer_;
   MonotonicTime now_;
 };
@@ -36,6 +51,37 @@ TEST_F(BackgroundPacerTest, WorkThatDelaysNoRequestGetsTheLargestWindow) {
   run_reads(1s, 1ms);
   pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
   EXPECT_EQ(run_reads(12s, 1ms), BackgroundPacer::kMaxWindow);
+}
+
+TEST_F(BackgroundPacerTest, RepairOnAFastLinkReachesTheLargestWindowWithinHalfASecond) {
+  run_reads(1s, 1ms);
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
+  run_steps(500ms, /*bytes_per_second=*/1e9);
+  EXPECT_EQ(pacer_.get_window(now_), BackgroundPacer::kMaxWindow);
+}
+
+TEST_F(BackgroundPacerTest, RepairOnASlowLinkStartsWithAShortQueue) {
+  constexpr double kBytesPerSecond = 10e6;
+  run_reads(1s, 1ms);
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
+  run_steps(500ms, kBytesPerSecond);
+  EXPECT_LT(pacer_.get_window(now_) * BackgroundPacer::kUnitBytes / kBytesPerSecond * 1s, 40ms);
+}
+
+TEST_F(BackgroundPacerTest, FastStepsDoNotRaiseTheWindowWhileRequestsAreLate) {
+  run_reads(1s, 1ms);
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
+  run_requests(300ms, Kind::Read, [&](double) {
+    pacer_.record_step(kMiB, 2ms, now_);
+    return 80ms;
+  });
+  EXPECT_LT(pacer_.get_window(now_), BackgroundPacer::kInitialWindow);
+}
+
+TEST_F(BackgroundPacerTest, RequestsLimitARepairThatBeganBeforeTheFirstOne) {
+  pacer_.set_work(BackgroundPacer::WorkKind::Repair, now_);
+  const auto compute_latency = [](double window) { return 1ms + static_cast<int>(window) * 1ms; };
+  EXPECT_NEAR(run_requests(20s, Kind::Read, compute_latency), 25, 5);
 }
 
 TEST_F(BackgroundPacerTest, WindowStaysNearTheSizeThatAddsTheAllowedDelay) {
@@ -80,6 +126,13 @@ TEST_F(BackgroundPacerTest, OptionalWorkStartsSlowly) {
   run_reads(1s, 1ms);
   pacer_.set_work(BackgroundPacer::WorkKind::Optional, now_);
   run_reads(5s, 1ms);
+  EXPECT_NEAR(pacer_.get_window(now_), 2 * BackgroundPacer::kInitialWindow, 0.5);
+}
+
+TEST_F(BackgroundPacerTest, OptionalWorkStartsSlowlyOnAFastLink) {
+  run_reads(1s, 1ms);
+  pacer_.set_work(BackgroundPacer::WorkKind::Optional, now_);
+  run_steps(5s, /*bytes_per_second=*/1e9);
   EXPECT_NEAR(pacer_.get_window(now_), 2 * BackgroundPacer::kInitialWindow, 0.5);
 }
 
