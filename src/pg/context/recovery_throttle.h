@@ -54,6 +54,7 @@ class RecoveryThrottle {
   }
 
   size_t get_granted_count() const { return granted_count_; }
+  bool is_repairing() const { return repair_permit_count_ > 0; }
   // Adapts the number of permits to a page whose transfer began beside `page_count` - 1 others.
   // Large appends wait behind the pages in flight, so those must not take long.
   void record_page(uint64_t page_bytes, size_t page_count, Duration duration);

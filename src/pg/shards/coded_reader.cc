@@ -10,6 +10,9 @@ namespace {
 constexpr int kMaxDecodingAttemptCount = 4;
 // From this size, joining or reconstructing the shards costs more than a thread handoff.
 constexpr uint64_t kMinBackgroundDecodingSize = 512 * kKiB;
+// During a repair, this much of a fetch is attributed to it. More may be an overload, for which
+// clients must shrink their windows. See journal/coded-repair.md.
+constexpr Duration kMaxRepairDelay = 150ms;
 
 StoredObject restore_record(StoredObject record, Bytes data) {
   record.info.sequence = get_write_sequence(record.info.get_version());
@@ -117,11 +120,15 @@ Task<Result<Bytes>> CodedReader::decode_range(CodedRecord record, ByteRange rang
                          "storage node {} is fetching {} bytes of shards; retry later",
                          context_.self.node_id, decodings_.get_total_bytes());
   }
-  OverdueWait wait{record.pg, context_.scheduler.get_time() + client_.get_hedge_delay()};
+  const MonotonicTime start_time = context_.scheduler.get_time();
+  HolderWait wait{record.pg, start_time + client_.get_hedge_delay()};
   Result<ShardDecoder> decoder =
       co_await client_.fetch_shards(std::move(record), slots, /*is_background=*/false);
   RECKON_CO_RETURN_IF_ERROR(decoder);
   wait.end_time = context_.scheduler.get_time();
+  if (context_.recovery_throttle.is_repairing()) {
+    wait.start_time = std::clamp(wait.end_time - kMaxRepairDelay, start_time, wait.start_time);
+  }
   auto decode = [shards = std::move(*decoder), range] { return shards.read_range(range); };
   Result<Bytes> data;
   if (size_bytes < kMinBackgroundDecodingSize) {
@@ -131,7 +138,7 @@ Task<Result<Bytes>> CodedReader::decode_range(CodedRecord record, ByteRange rang
         compute_in_background(context_.scheduler, std::move(decode));
     data = co_await decoding;
   }
-  if (wait.end_time > wait.start_time) overdue_wait_ = wait;
+  if (wait.end_time > wait.start_time) holder_wait_ = wait;
   co_return data;
 }
 

@@ -34,17 +34,18 @@ class CodedReader {
   Task<Result<StoredObject>> read_content(PgId pg, StoredObject record, ByteRange range);
 
   // Returns how long a read of `pg` that began at `start_time`, and ends now, has waited for
-  // holders beyond the hedge delay. Another member would have waited as long.
+  // holders that were overdue or busy with a repair. Another member would have waited as long, and
+  // a repair would take the capacity that fewer reads leave.
   Duration get_holder_delay(PgId pg, MonotonicTime start_time) const {
-    if (overdue_wait_.pg != pg || overdue_wait_.end_time <= start_time) return 0s;
-    return overdue_wait_.end_time - std::max(overdue_wait_.start_time, start_time);
+    if (holder_wait_.pg != pg || holder_wait_.end_time <= start_time) return 0s;
+    return holder_wait_.end_time - std::max(holder_wait_.start_time, start_time);
   }
 
   const CodedReadStatistics& get_statistics() const { return statistics_; }
   size_t get_cached_bytes() const { return cache_.get_size_bytes(); }
 
  private:
-  struct OverdueWait {
+  struct HolderWait {
     PgId pg;
     MonotonicTime start_time;
     MonotonicTime end_time;
@@ -67,7 +68,7 @@ class CodedReader {
   // The reads that wait for each record that is being fetched for the cache.
   std::map<DecodedCache::Key, std::vector<Future<Result<Bytes>>>> cache_waiters_;
   // The last that has ended.
-  OverdueWait overdue_wait_;
+  HolderWait holder_wait_;
   CodedReadStatistics statistics_;
   TaskScope tasks_;
 };

@@ -82,6 +82,24 @@ TEST_F(CodedRead, ReplyReportsOnlyTheWaitBeyondTheHedgeDelay) {
   EXPECT_LT(reply.header.peering_delay, 290ms);
 }
 
+TEST_F(CodedRead, ReplyReportsAShortWaitForHoldersOnlyDuringARepair) {
+  put_coded_value("key");
+  const ReadRequest request{{a.get_map()->get_stamp()}, pg.pool, make_object_key("key")};
+  SimulatedProcess& client =
+      cluster.add_machine("reader").start_process(make_test_key(Role::Client));
+  const auto measure_reported_delay = [&](size_t copy_count) {
+    const RecoveryThrottle::Permit permit(get_pg_host(a).get_context().recovery_throttle,
+                                          copy_count);
+    FrameHold& replies = holds.hold_replies<ReadShardRequest>();
+    const auto read = client.get_messenger().call(a.get_destination(), request, {10s});
+    cluster.run_for(20ms);
+    holds.release_frames(replies);
+    return cluster.wait_for(read).value().header.peering_delay;
+  };
+  EXPECT_EQ(measure_reported_delay(RecoveryThrottle::kLowestPriority), 0ms);
+  EXPECT_GT(measure_reported_delay(/*copy_count=*/2), 10ms);
+}
+
 TEST_F(CodedRead, NeededHolderIsReachedThroughARelay) {
   destroy_other_shards(put_coded_value("key"));
   cluster.get_network().block_link(a.get_machine(), outer_holder.get_machine());
