@@ -68,9 +68,12 @@ TEST_F(ShardRetirement, HoldersWithUncollectedShardsCount) {
 TEST_F(ShardRetirement, PartlyCollectedShardsAreNoMissingOnes) {
   const ShardId id = put_coded_value("deleted");
   put_coded_value("key");
+  // Any later log write of `b` would make the watermark durable.
+  FrameHold& notices = holds.hold_messages<CommitNotice>({.destination = &b});
   ASSERT_EQ(run_mutation(a, make_delete("deleted")), "applied");
   cluster.run_for(100ms);
   b.crash(CrashMode::PowerLoss);
+  notices.stop_holding();
   const MutateFuture put = start_mutation(a, make_put("other", ""));
   cluster.run_for(50ms);
   crash_nodes({a, c, outer_holder});
