@@ -6,6 +6,8 @@ namespace reckon {
 namespace {
 
 constexpr Duration kTrafficLifetime = 5s;
+// Below this, the wake-ups for frequent samples would be a large part of the loop's CPU time.
+constexpr uint32_t kMinActiveBusyPercent = 3;
 
 }  // namespace
 
@@ -15,10 +17,13 @@ CpuReport StallMeter::build_report(uint64_t traffic_count, bool is_slow) {
     traffic_end_time_ = now + kTrafficLifetime;
   }
   const bool has_traffic = now < traffic_end_time_;
-  sampler_.set_active(has_traffic || is_slow);
-  return {.stalled_percent = sampler_.get_stalled_percent(),
-          .busy_percent = sampler_.get_busy_percent(),
-          .has_traffic = has_traffic};
+  const CpuReport report{.stalled_percent = sampler_.get_stalled_percent(),
+                         .busy_percent = sampler_.get_busy_percent(),
+                         .has_traffic = has_traffic};
+  const bool is_stalled_or_busy =
+      report.stalled_percent > 0 || report.busy_percent >= kMinActiveBusyPercent;
+  sampler_.set_active(is_slow || (has_traffic && is_stalled_or_busy));
+  return report;
 }
 
 }  // namespace reckon

@@ -5,7 +5,8 @@
 
 namespace reckon {
 
-// Reports the stalls of this node's event loop. It takes frequent samples only if it has traffic.
+// Reports the stalls of this node's event loop. It takes frequent samples only if it has traffic,
+// and the loop is busy or has had a recent stall.
 class StallMeter {
  public:
   explicit StallMeter(Scheduler& scheduler) : scheduler_(scheduler), sampler_(scheduler) {}

@@ -10,7 +10,9 @@ namespace reckon {
 class StallSampler {
  public:
   static constexpr Duration kActiveInterval = 10ms;
-  static constexpr Duration kIdleInterval = 100ms;
+  // Prime, so that the samples do not all miss stalls with a round period, such as the 100 ms of a
+  // cgroup's CPU quota.
+  static constexpr Duration kIdleInterval = 107ms;
   static constexpr Duration kMinStallDuration = 5ms;
 
   explicit StallSampler(Scheduler& scheduler);

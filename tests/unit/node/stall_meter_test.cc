@@ -39,6 +39,25 @@ TEST_F(StallMeterTest, MeasuresTheShareOfLongPauses) {
   EXPECT_NEAR(run_pauses(47ms, 50).stalled_percent, 45, 8);
 }
 
+TEST_F(StallMeterTest, MeasuresPausesWithThePeriodOfACpuQuota) {
+  simulation.run_for(30ms);
+  EXPECT_NEAR(run_pauses(50ms, 40).stalled_percent, 45, 8);
+}
+
+TEST_F(StallMeterTest, LightTrafficWithoutStallsAddsNoSamples) {
+  const auto measure_cpu_time = [&](uint64_t traffic_increment) {
+    const Duration start_cpu_time = process.get_cpu_time();
+    for (int index = 0; index < 100; ++index) {
+      meter.build_report(traffic_count += traffic_increment, /*is_slow=*/false);
+      simulation.run_for(100ms);
+    }
+    return process.get_cpu_time() - start_cpu_time;
+  };
+  const Duration idle_cpu_time = measure_cpu_time(0);
+  ASSERT_GT(idle_cpu_time, 0s);
+  EXPECT_LT(measure_cpu_time(1), 2 * idle_cpu_time);
+}
+
 TEST_F(StallMeterTest, IgnoresShortPauses) { EXPECT_EQ(run_pauses(4ms, 500).stalled_percent, 0); }
 
 TEST_F(StallMeterTest, OnePauseHasALimitedEffect) {
