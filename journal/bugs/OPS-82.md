@@ -24,5 +24,8 @@ And a member whose index rebuild had lost rows won by its watermark, which hid t
    No seed is known to have this cause. A member now syncs its log before it votes for an erasure of shards, so the count is a valid lower bound.
    Dropping the count instead would have accepted a locator without any shard on the evidence of a pending entry, which peering may discard.
 
+After both fixes, 7,100 seeds of `--coded --splits` passed: 600 from 47000000, 2,500 from 47100000 with `--deployment-faults`, and 4,000 from 47200000 at 8580bb6a.
+The earlier rate, 5 in 16,700, would have given about two refusals, so the scenarios are the stronger evidence.
+
 **Tests.** `BlockedChild.*`, `SlotsWithoutPrimary.*`, `ShardRetirement.PartlyCollected*` and `LostPrimaryOfACodedPg.*`. The test of the lost watermark waited for the erasure
 while the syncs were delayed. It now expects that none happens.
