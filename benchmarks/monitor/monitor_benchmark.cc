@@ -22,7 +22,6 @@ constexpr ErasureProfile kProfile{7, 5};
 // Twice MonitorOptions::statistics_interval, so that it includes the leader's periodic scans.
 constexpr Duration kIdleDuration = 20s;
 constexpr Duration kRepetitionDuration = 3s;
-constexpr Duration kMapPollInterval = 100ms;
 constexpr Duration kStatusTimeout = 1min;
 
 Duration read_clock(clockid_t clock) {
@@ -109,7 +108,7 @@ class Benchmark {
                "calls/s", "leader", "loop", "follower", "loop", "epochs", "elections", "stall",
                "heartbeat", "late");
     std::fflush(stdout);
-    run_task(update_map());
+    run_task(wait_for_leader());
     measure_phase("registrations", register_nodes());
     measure_phase("pool creation", create_pool());
     measure_phase("idle", sleep_for(loop_, kIdleDuration));
@@ -157,7 +156,7 @@ class Benchmark {
   void measure_phase(std::string_view name, Task<void> task) {
     const std::array start_cpu_times = read_cpu_times();
     const MonotonicTime start_time = loop_.get_time();
-    const Epoch start_epoch = map_->get_epoch();
+    const Epoch start_epoch = get_latest_epoch();
     progress_.operation_count = progress_.heartbeat_count = progress_.renewal_count = 0;
     progress_.election_count = 0;
     progress_.max_heartbeat_latency = progress_.max_stall = Duration();
@@ -173,47 +172,48 @@ class Benchmark {
     const CpuTimes follower = std::ranges::max(cpu_times, {}, &CpuTimes::process);
     const uint64_t renewal_count = progress_.renewal_count;
     const uint64_t heartbeat_count = std::max<uint64_t>(progress_.heartbeat_count, 1);
-    run_task(update_map());
     fmt::print("{:15}{:7.2f}{:8.0f}{:6.0f}%{:4.0f}%{:8.0f}%{:4.0f}%{:7}{:10}{:6}{:10}{:6.1f}%\n",
                name, elapsed.count(), progress_.operation_count / elapsed.count(),
                100 * leader.process / elapsed, 100 * leader.loop / elapsed,
                100 * follower.process / elapsed, 100 * follower.loop / elapsed,
-               map_->get_epoch().value - start_epoch.value, progress_.election_count.load(),
+               get_latest_epoch().value - start_epoch.value, progress_.election_count.load(),
                progress_.max_stall.load() / 1ms, progress_.max_heartbeat_latency.load() / 1ms,
                100 - 100.0 * renewal_count / heartbeat_count);
     std::fflush(stdout);
   }
 
-  Task<void> update_map() {
-    RECKON_ASSERT(waitpid(-1, nullptr, WNOHANG) == 0, "a monitor or node process has exited");
-    map_ = apply_map_update(nullptr, co_await admin_.call_leader(ReadMapRequest{})).value();
+  std::span<const NodeProcessProgress> get_node_processes() const {
+    return std::span(progress_.node_processes).first(setup_.count_node_processes());
   }
 
-  // Waits until exactly the nodes that send heartbeats are up.
-  Task<void> wait_for_liveness() {
-    const auto is_correct = [this](const NodeInfo& node) {
-      return map_->get_liveness(node.id).is_up ==
-             (get_zone_index(node.id) != progress_.silent_zone_index);
-    };
-    for (;; co_await sleep_for(loop_, kMapPollInterval)) {
-      co_await update_map();
-      if (map_->get_nodes().size() == setup_.arguments.node_count &&
-          std::ranges::all_of(map_->get_nodes(), is_correct)) {
-        co_return;
-      }
+  Epoch get_latest_epoch() const {
+    Epoch epoch;
+    for (const NodeProcessProgress& process : get_node_processes()) {
+      epoch = std::max(epoch, process.epoch.load());
+    }
+    return epoch;
+  }
+
+  // Waits until exactly the nodes that send heartbeats are up in the map of each node process, and
+  // `is_done(const NodeProcessProgress&)` holds for each. A request for the map would also measure
+  // the operator's search for the leader.
+  template <typename Predicate>
+  Task<void> wait_for_nodes(Predicate is_done) {
+    while (!std::ranges::all_of(get_node_processes(), [&](const NodeProcessProgress& process) {
+      return process.down_zone_index == progress_.silent_zone_index && is_done(process);
+    })) {
+      RECKON_ASSERT(waitpid(-1, nullptr, WNOHANG) == 0, "a monitor or node process has exited");
+      co_await sleep_for(loop_, kPollInterval);
     }
   }
 
-  Task<void> wait_for_peering() {
-    const auto epochs = std::span(progress_.peered_epochs).first(setup_.count_node_processes());
-    co_await wait_for_liveness();
-    for (Epoch epoch; epoch < map_->get_epoch(); co_await wait_for_liveness()) {
-      epoch = map_->get_epoch();
-      while (std::ranges::any_of(epochs, [&](const Epoch peered) { return peered < epoch; })) {
-        co_await sleep_for(loop_, kPollInterval);
-      }
-    }
+  Task<void> wait_for_peering(Epoch min_epoch = {}) {
+    return wait_for_nodes([this, min_epoch](const NodeProcessProgress& process) {
+      return process.peered_epoch.load() >= std::max(min_epoch, get_latest_epoch());
+    });
   }
+
+  Task<void> wait_for_leader() { co_await admin_.call_leader(ReadMapRequest{}); }
 
   Task<void> register_nodes() {
     progress_.may_register = true;
@@ -224,7 +224,8 @@ class Benchmark {
     co_await admin_.call_leader(CreatePoolRequest{.name = "default",
                                                   .pg_count = setup_.arguments.pg_count,
                                                   .failure_domain = FailureDomain::Zone});
-    co_await wait_for_peering();
+    const MapUpdate update = co_await admin_.call_leader(ReadMapRequest{});
+    co_await wait_for_peering(apply_map_update(nullptr, update).value()->get_epoch());
   }
 
   // The leader is in that zone.
@@ -233,7 +234,7 @@ class Benchmark {
     monitors_[paused_monitor_index_].send_signal(SIGSTOP);
     progress_.silent_zone_index = paused_monitor_index_;
     admin_.leader.set_monitor(setup_.addresses[(paused_monitor_index_ + 1) % kMonitorCount]);
-    co_await wait_for_liveness();
+    co_await wait_for_nodes([](const NodeProcessProgress& /*process*/) { return true; });
   }
 
   Task<void> restore_zone() {
@@ -284,7 +285,6 @@ class Benchmark {
   uint32_t paused_monitor_index_ = 0;
   EventLoop loop_;
   Caller admin_{loop_, setup_.admin_key, setup_.addresses};
-  MapPointer map_;
 };
 
 void run_benchmark(const Arguments& arguments) {

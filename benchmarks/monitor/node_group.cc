@@ -22,6 +22,17 @@ std::vector<Member> list_members(const ClusterMap& map, PgId pg) {
   return get_members(map, compute_replica_set(map, pg));
 }
 
+// Returns NodeProcessProgress::down_zone_index.
+uint32_t find_down_zone(const ClusterMap& map, uint32_t node_count) {
+  for (uint32_t index = 0; index <= kZoneCount && map.get_nodes().size() == node_count; ++index) {
+    const auto matches_zone = [&](const NodeInfo& node) {
+      return map.get_liveness(node.id).is_up == (get_zone_index(node.id) != index);
+    };
+    if (std::ranges::all_of(map.get_nodes(), matches_zone)) return index;
+  }
+  return NodeProcessProgress::kOtherLiveness;
+}
+
 }  // namespace
 
 NodeGroup::NodeGroup(const Setup& setup, Progress& progress, uint32_t index)
@@ -136,6 +147,10 @@ void NodeGroup::apply_update(Node& node, const MapUpdate& update) {
     const MapUpdateContent content = decode_map_update(update).value();
     for (const MapDelta& delta : content.deltas) map_ = apply_delta(map_, delta).value();
     entry->second = content.deltas.back().stamp;
+    NodeProcessProgress& progress = progress_.node_processes[index_];
+    if (progress.epoch.exchange(map_->get_epoch()) != map_->get_epoch()) {
+      progress.down_zone_index = find_down_zone(*map_, setup_.arguments.node_count);
+    }
   }
   node.map_stamp = std::ranges::max(node.map_stamp, entry->second, {}, &MapStamp::epoch);
 }
@@ -159,7 +174,7 @@ Task<void> NodeGroup::peer_changed_pgs() {
       co_await visit_pgs([&](PgId pg) { return peer_pg(pg, peered_map, map); });
     }
     peered_map = map;
-    progress_.peered_epochs[index_] = map->get_epoch();
+    progress_.node_processes[index_].peered_epoch = map->get_epoch();
   }
 }
 

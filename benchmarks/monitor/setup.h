@@ -44,14 +44,24 @@ struct Setup {
 
 inline uint32_t get_zone_index(NodeId id) { return id.value / kRackSize % kZoneCount; }
 
+struct NodeProcessProgress {
+  static constexpr uint32_t kOtherLiveness = kZoneCount + 1;
+
+  // Of the process's map.
+  std::atomic<Epoch> epoch;
+  // That map has every node, and exactly those of this zone are down; kZoneCount if none is.
+  std::atomic<uint32_t> down_zone_index = kOtherLiveness;
+  // The epoch under which all pgs of the process have peered.
+  std::atomic<Epoch> peered_epoch;
+};
+
 // In memory that all processes share.
 struct Progress {
   // The nodes of this zone send nothing.
   std::atomic<uint32_t> silent_zone_index = kZoneCount;
   std::atomic<bool> may_register = false;
   std::atomic<bool> may_verify_slots = false;
-  // For each node process, the epoch under which all its pgs have peered.
-  std::array<std::atomic<Epoch>, kMaxNodeCount / kNodesPerProcess> peered_epochs;
+  std::array<NodeProcessProgress, kMaxNodeCount / kNodesPerProcess> node_processes;
   // Registrations, requests about pg records, or slot updates.
   std::atomic<uint64_t> operation_count = 0;
   // The slot tables that nodes have read after a notification.
