@@ -16,7 +16,7 @@ from pathlib import Path
 import reckon
 from benchmarks.data_path.measurement import CsvPrinter, Row
 from benchmarks.data_path.systems import Reckon
-from harness.processes import RECKON, run_command
+from harness.processes import RECKON, read_process_field, run_command
 
 TITLE_COUNT = 50
 SEGMENT_COUNT = 300
@@ -29,9 +29,21 @@ def make_title_keys(title: int) -> list[str]:
     return [f"title-{title:04}/{segment:05}.ts" for segment in range(SEGMENT_COUNT)]
 
 
-def read_cpu_s(pids: list[int]) -> float:
-    """Reads the POSIX CPU clocks, because the ticks in /proc are too coarse for idle processes."""
-    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
+def read_node_counters(pids: list[int]) -> Row:
+    """Reads the POSIX CPU clocks, because the ticks in /proc are too coarse for idle processes.
+    The wake-ups are those of the event loops."""
+    return {
+        "node_cpu_ms": 1000 * sum(time.clock_gettime(~pid << 3 | 2) for pid in pids),
+        "node_wakeups": sum(read_process_field(pid, "status", "voluntary_ctxt_switches")
+                            for pid in pids),
+    }
+
+
+def measure_node_rates(pids: list[int], start_time: float, start_counters: Row) -> Row:
+    """Returns the increase of each counter per second."""
+    duration_s = time.monotonic() - start_time
+    return {name: (count - start_counters[name]) / duration_s
+            for name, count in read_node_counters(pids).items()}
 
 
 async def run_calls(call: Call, concurrency: int) -> list[float]:
@@ -48,13 +60,15 @@ async def run_calls(call: Call, concurrency: int) -> list[float]:
     return latencies
 
 
-async def measure_calls(pids: list[int], idle_cores: float, call: Call, concurrency: int) -> Row:
-    start_time, start_cpu_s, client_cpu_s = time.monotonic(), read_cpu_s(pids), time.process_time()
+async def measure_calls(pids: list[int], idle_rates: Row, call: Call, concurrency: int) -> Row:
+    start_time, start_counters = time.monotonic(), read_node_counters(pids)
+    start_cpu_s = time.process_time()
     latencies = await run_calls(call, concurrency)
-    node_cpu_s = read_cpu_s(pids) - start_cpu_s - idle_cores * (time.monotonic() - start_time)
-    return {
-        "node_cpu_ms": 1000 * node_cpu_s / len(latencies),
-        "client_cpu_ms": 1000 * (time.process_time() - client_cpu_s) / len(latencies),
+    client_cpu_s = time.process_time() - start_cpu_s
+    calls_per_s = len(latencies) / (time.monotonic() - start_time)
+    rates = measure_node_rates(pids, start_time, start_counters)
+    return {name: (rate - idle_rates[name]) / calls_per_s for name, rate in rates.items()} | {
+        "client_cpu_ms": 1000 * client_cpu_s / len(latencies),
         "median_ms": statistics.median(latencies),
         "max_ms": max(latencies),
     }
@@ -80,16 +94,17 @@ async def measure_pool(system: Reckon, pg_count: int, printer: CsvPrinter) -> No
             await asyncio.gather(*(client.put(pool, key, bytes(1024))
                                    for key in make_title_keys(title)))
         await run_calls(list_title, 1)
-        start_cpu_s = read_cpu_s(pids)
+        start_time, start_counters = time.monotonic(), read_node_counters(pids)
         await asyncio.sleep(DURATION_S)
-        idle_cores = (read_cpu_s(pids) - start_cpu_s) / DURATION_S
+        idle_rates = measure_node_rates(pids, start_time, start_counters)
+        printer.print_row(idle_rates, case="idle-second", pgs=pg_count)
         for case, call, concurrency in (("get", get_segment, 1), ("list", list_title, 1),
                                         ("list-32", list_title, 32)):
-            row = await measure_calls(pids, idle_cores, call, concurrency)
+            row = await measure_calls(pids, idle_rates, call, concurrency)
             printer.print_row(row, case=case, pgs=pg_count)
         asyncio.get_running_loop().call_later(1, os.kill, pids[0], signal.SIGSTOP)
         try:
-            row = await measure_calls(pids, idle_cores, list_title, 1)
+            row = await measure_calls(pids, idle_rates, list_title, 1)
         finally:
             os.kill(pids[0], signal.SIGCONT)
         printer.print_row(row, case="list-paused", pgs=pg_count)
