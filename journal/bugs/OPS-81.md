@@ -24,4 +24,8 @@ A primary is asked only once its heartbeat shows an epoch with the new boot id. 
 **Cost.** Health becomes `ok` up to one maintenance interval of 1 s later after a restart. A new leader surveys the slots of every node that has ever restarted, once, and counts none of
 them in a pg that has no active primary with the whole history. Status scans the coded pools twice while a comparison is missing.
 
-**Tests.** `SlotRepair.RestartedHolderCountsOnlyOnceItIsCompared`, `SurplusOfAnOldDisk*`, `PrimaryThatHasMissedARestart*` and `HealthIsOkSoon*`. The upgrade test again waits only for `ok`.
+**A false alert.** The first version let uncompared slots lower the spare count to 0. On ten real nodes that had each restarted once, the leader failed while a reweighted node copied
+the history on a slow link. Status then showed 0 instead of 3 for all 40 s that were sampled, with every node up, which fires the critical `ReckonNoSpareShard` after a minute. Such slots now
+lower the count to 1 at most. Their pgs stay `degraded` until the copy ends.
+
+**Tests.** `SlotRepair.RestartedHolderCountsOnlyOnceItIsCompared`, `UncomparedSlotsAlone*`, `SurplusOfAnOldDisk*`, `PrimaryThatHasMissedARestart*` and `HealthIsOkSoon*`. The upgrade test again waits only for `ok`.

@@ -109,10 +109,11 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
       record.read_only && record.read_only->lacks_space && !observation.is_peering;
   availability.is_blocked |= !observation.unresponsive_members.empty() && !lacks_space;
   availability.needed_nodes.merge(observation.unresponsive_members);
-  // An uncompared slot is no spare one, but is no evidence of unreadable data either.
+  // An uncompared slot is no spare one, but is no evidence for the alert at 0 either. A new leader
+  // has no comparison of any slot while the primary copies the history.
   if (availability.spare_slot_count > 0) {
     availability.spare_slot_count =
-        std::max(*availability.spare_slot_count - observation.uncompared_slot_count, 0);
+        std::max(*availability.spare_slot_count - observation.uncompared_slot_count, 1);
   }
   const uint32_t replica_count = get_replica_count(pool, pg);
   const uint32_t copy_count = availability.copy_count.value_or(replica_count);
@@ -127,6 +128,7 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
         observation.has_irreparable_object) {
       return PgState::Degraded;
     }
+    if (observation.uncompared_slot_count > 0) return PgState::Degraded;
     if (availability.spare_slot_count) {
       if (availability.spare_slot_count < slot_table->profile.parity_count)
         return PgState::Degraded;

@@ -221,6 +221,21 @@ TEST_F(SlotRepair, RestartedHolderCountsOnlyOnceItIsCompared) {
   wait_until_healthy();
 }
 
+TEST_F(SlotRepair, UncomparedSlotsAloneLeaveOneSpareSlot) {
+  put_coded_value("key");
+  wait_for_shard_convergence();
+  FrameHold& digests = holds.hold_messages<DigestShardsRequest>();
+  for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashMode::PowerLoss);
+  for (SimulatedNode& node : cluster.get_nodes()) node.start();
+  wait_for_frame(digests);
+  cluster.run_for(2s);
+  const ClusterStatus status = get_status();
+  EXPECT_EQ(status.health, Health::Degraded);
+  EXPECT_EQ(status.pgs.min_spare_slot_count, 1);
+  holds.release_frames(digests);
+  wait_until_healthy();
+}
+
 // The old disk has more shards than the pg has locators, as if it only had garbage.
 TEST_F(SlotRepair, SurplusOfAnOldDiskDoesNotHideAMissingShardFromTheStatus) {
   for (const char* key : {"first", "second"}) put_coded_value(key);
