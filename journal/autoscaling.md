@@ -81,14 +81,31 @@ Simulated growth from 15 to 96 nodes, on four shared cores with a flapping rack,
 | One batch a second, and one map write for each | 36; 160 in the worst second | 4,096 after 42 s | The children of a large batch peer at once. The burst is over before a median of seven heartbeats shows it. |
 | **Also at most one parent for two nodes** | 12 | 2,528 | |
 
-**Costs.** Splits under load are slower even where nothing is shared. With a disk for each of 40 nodes, a bulk load has 276 pgs after 30 s instead of 2,048, though it reaches every node, and later doublings copy more. On a saturated
-shared disk it does not reach every node ([MON-81](bugs/MON-81.md)). Below 32 nodes the window is off, because their smallest windows add up to little; that bound is an estimate.
+**Costs.** Splits under load are slower even where nothing is shared. With a disk for each of 40 nodes, a bulk load had 276 pgs after 30 s instead of 2,048, and later doublings copy more. On a saturated
+shared disk it did not reach every node ([MON-81](bugs/MON-81.md)). Below 32 nodes the window is off, because their smallest windows add up to little; that bound is an estimate.
 
 **Tried and removed.** A member that only receives appends copies as if it were idle, which is common while a pool has fewer pgs than nodes. Counting appends as traffic lowered the write p99 from 65 to 26 ms with separate disks, and
 gained nothing with a shared one. It would also have changed every repair. `RackRepairLoad` could not judge that: its ratio of two p99s exceeds the bound for one seed in five, with or without the change.
 
+## Spreading a new pool
+
+Yielding is wrong while a pool grows faster than it can be copied: each second of delay adds a second of the load to every later doubling. Wrong guess: that copying each object once needs a new placement rule.
+The protocol never required that a parent's data has moved, and an upper child that splits again before it has peered copies nothing. So when the autoscaler first raises a pool with at most 16 MiB for each node,
+the leader doubles it without any pause, until a node has 8 replicas on average. Only one pool does so in 10 s, and none below 32 nodes.
+
+The table has `BulkLoad` on the shared disk, with 10,000 puts in 30 s.
+
+| Variant | Seeds | Pgs | Copied in seed 1, MiB | Failed | Write p99, s |
+|---|---|---|---|---|---|
+| Before | 5 | 8 to 11 | 227 | 0 | 1.2 to 2.2 |
+| Spreading at the usual 2,000 objects, after 7 s | 5 | 146 to 150 | 138 | 4 in one seed | 4.2 to 8.3 |
+| That, and copies begin with a busy node's window | 5 | 149 to 153 | 140 | 2 in one seed | 1.9 to 7.8 |
+| **Spreading once ten more rounds of growth would reach the threshold,** after 1 to 2 s | 8 | 169 to 192 | 59 | 0 | 0.4 to 0.7 |
+
+Nothing paces those copies, so their amount decides. With the early start, the smaller window changed no p99 by more than 5%, and was removed. A bucket that has split before does not spread again,
+so a later bulk load into it still yields.
+
 ## Not done
 
-The upper child is placed anew at once, so a doubling moves half of a pool even where the balance needs less. Each doubling of a
-bulk load moves half again; going straight to the target would need children that keep their parent's nodes for a while.
+The upper child is placed anew at once, so a doubling moves half of a pool even where the balance needs less.
 Each node still encodes and saves the whole map whenever any pool changes, which is the largest cost of creating thousands of pools.
