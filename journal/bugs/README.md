@@ -57,7 +57,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [MON-16](MON-16.md) | Fixed | A witnessed cold start admitted a node of outdated monitors |
 | [MON-20](MON-20.md) | Fixed | A leftover monitor of 0.3 stopped finalized nodes |
 | [MON-80](MON-80.md) | Fixed | An outdated slot table deletes shards |
-| [MON-81](MON-81.md) | Open | A bulk load on a saturated shared disk does not spread over all nodes |
+| [MON-81](MON-81.md) | Fixed | A bulk load on a saturated shared disk did not spread over all nodes |
 | [OPS-1](OPS-1.md) | Fixed | `node lost`, `replace`, `drain` and `remove` gave up the last intact copy |
 | [OPS-2](OPS-2.md) | Fixed | `monitor recover` omitted nodes and pools that arrived while the disks were full |
 | [OPS-3](OPS-3.md) | Fixed | `monitor recover` gave up quarantines and pending copies, and accepted a former disk |
