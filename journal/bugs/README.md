@@ -121,6 +121,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-60](REC-60.md) | Fixed in 0.5 | A store that returned after it counted as lost dropped the last shards |
 | [REC-61](REC-61.md) | Fixed in 0.5 | `monitor recover` reported a loss of shards whose records had been deleted |
 | [REC-62](REC-62.md) | Fixed in 0.5 | A dropped pg never answered its waiting requests, which stopped the collection of uploads |
+| [REC-63](REC-63.md) | Fixed in 0.5 | A later page of request rows hid a gap, so a retried write was applied twice |
 | [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
 | [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
 | [S3-3](S3-3.md) | Fixed | A full disk or a corrupt object removed the fence |

@@ -84,10 +84,14 @@ RangeSet list_missing_request_rows(const Store& store, PgId pg) {
 
 Task<void> fetch_missing_request_rows(PgContext& context, PgView view) {
   Store& store = context.store;
+  Sequence previous_end = 0;
   const auto add_rows = [&](Sequence end, FetchRequestRowsReply page) {
     RECKON_COUNT_EVENT("pg_missing_request_rows_fetched");
+    // A page does not repeat the `missing_sequences` of the earlier ones.
+    RangeSet page_range;
+    page_range.add({std::exchange(previous_end, end), end});
     RangeSet sequences = select_needed_rows(
-        page, list_missing_request_rows(store, view.pg).get_intersection({{{0, end}}}));
+        page, list_missing_request_rows(store, view.pg).get_intersection(page_range));
     store.raise_request_floor(page.request_floor);
     store.add_missing_requests(view.pg, std::move(sequences), std::move(page.rows));
     return Result<void>();
@@ -96,6 +100,7 @@ Task<void> fetch_missing_request_rows(PgContext& context, PgView view) {
        rank_row_sources(context, view, list_missing_request_rows(store, view.pg))) {
     const RangeSet needed = list_missing_request_rows(store, view.pg);
     if (needed.is_empty()) break;
+    previous_end = needed.ranges.front().after;
     std::ignore = co_await fetch_request_pages(context, source,
                                                make_missing_rows_request(view, needed), add_rows);
   }

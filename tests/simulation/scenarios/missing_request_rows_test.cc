@@ -104,5 +104,21 @@ TEST_F(MissingRequestRows, AreNotTakenAsAbsentFromAMemberThatLacksThem) {
   expect_original_result(a);
 }
 
+// REC-63. The rows of `a` after its gap fill several pages, of which only the first names the gap.
+TEST_F(MissingRequestRows, AreNotTakenAsAbsentFromALaterPage) {
+  write_until_checkpoint();
+  crash_nodes({b, c, d});
+  fetches->stop_holding();
+  wait_for_activation({a, e, f});
+  cluster.run_for(3s);
+  ASSERT_GT(count_events("pg_missing_request_rows_fetched"), 2);
+  EXPECT_TRUE(lacks_rows(e) && lacks_rows(f));
+  EXPECT_EQ(run_mutation(a, first_put), "unavailable");
+
+  d.start();
+  wait_for_activation({a, d, e});
+  expect_original_result(a);
+}
+
 }  // namespace
 }  // namespace reckon::simulation
