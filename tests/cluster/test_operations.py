@@ -143,6 +143,8 @@ def test_status_names_the_node_that_a_power_loss_destroyed(cluster):
     )
     assert status["health"] == "unavailable"
     assert f"waiting for node {destroyed.id}" in status["warnings"][0]
+    # Status names an unresponsive member before it is marked down, which the command requires.
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 5, "the node to be down")
     cluster.run_cli("node", "lost", destroyed.id)
     cluster.wait_for_status(lambda status: status["health"] == "ok", "health ok")
     assert cluster.get_object("key") == b"value"
