@@ -28,6 +28,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-50](CLIENT-50.md) | Fixed | A client with many operations takes faults and long paths for overload |
 | [CLIENT-51](CLIENT-51.md) | Fixed in 0.5 | Silent cache nodes used up a short timeout |
 | [CLIENT-52](CLIENT-52.md) | Open | A client that assumes congestion tries unreachable members for each read |
+| [CLIENT-53](CLIENT-53.md) | Fixed | Unwinding after a failed allocation used corrupt hash tables |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |

@@ -1,8 +1,10 @@
 #include "client/list_plan.h"
 
+#include <absl/hash/hash.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "client/routing_map.h"
 
@@ -32,8 +34,9 @@ ListPlan plan_listing(const RoutingMap& map, const PoolInfo& pool, std::string_v
                       uint64_t seed) {
   const ClusterMap& cluster = *map.get_map();
   const uint32_t pg_count = get_pg_count(pool);
-  // Only the nodes that may still be asked are in these two.
-  absl::flat_hash_map<NodeId, std::vector<uint32_t>> ordinals_by_node;
+  // Only the nodes that may still be asked are in these two. An absl::flat_hash_map cannot be
+  // destroyed after a failed allocation.
+  std::unordered_map<NodeId, std::vector<uint32_t>, absl::Hash<NodeId>> ordinals_by_node;
   std::vector<uint8_t> candidate_counts(pg_count);
   for (uint32_t ordinal = 0; ordinal < pg_count; ++ordinal) {
     for (const NodeId node : map.get_target_set(get_pg_at(pool, ordinal))) {

@@ -179,10 +179,12 @@ void MapTracker::continue_monitor_call(MonitorCall& call) {
       {kPollCallTimeout},
       call.guard.bind(
           [this, poll = std::move(poll)](Result<BootstrapRequest::Reply> reply) mutable {
-            // The connection stays open for any call that follows from the reply.
-            const std::unique_ptr<MonitorCall> finished_call =
-                std::move(monitor_calls_.extract(poll.server.address).mapped());
+            // The connection stays open for any call that follows from the reply. A failed
+            // allocation leaks it with the loop, whose hash tables may then be corrupt.
+            MonitorCall* const finished_call =
+                monitor_calls_.extract(poll.server.address).mapped().release();
             handle_monitor_reply(poll, std::move(reply));
+            delete finished_call;
           }));
 }
 

@@ -56,7 +56,8 @@ Result<void> validate_pool(const PoolInfo& pool) {
 Result<void> validate_pools(const std::vector<PoolInfo>& pools, PoolId next_pool_id) {
   RECKON_RETURN_IF_ERROR(check_range("pool count", pools.size(), 0, kMaxPoolCount));
   RECKON_RETURN_IF_ERROR(check_range("next pool id", next_pool_id.value, 1, UINT32_MAX));
-  absl::flat_hash_set<std::string_view> names(pools.size());
+  // It must not grow: after a failed allocation, it could not be destroyed.
+  absl::flat_hash_set<std::string_view> names(2 * pools.size());
   uint64_t total_pg_count = 0;
   uint64_t previous_id = 0;
   for (const PoolInfo& pool : pools) {
