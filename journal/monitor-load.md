@@ -110,6 +110,42 @@ In three alternating runs, the busiest then used 41 to 44% instead of 60 to 68%.
 
 Monitors that lack CPU time do not degrade gradually. Three times on the busy machine, heartbeats took 3 s and 90% or more of the leases were late for 20 s or longer.
 
+## 10,000 nodes
+
+Three monitors did not bring 10,000 nodes up within 70 s. [docs/scale.md](../docs/scale.md#the-monitors-at-3840-and-10000-nodes) has the final figures. These runs had an idle machine with 32 Zen 3 cores, and a limit of 20,000 descriptors for each process.
+
+**The largest cost was the write of each heartbeat's reply.** In a profile of the monitors with 3,840 nodes on a busy machine, `send` took 43%, `recv` and `epoll_wait` 6% each, and the leader's ticks 5%. At 24 us for each heartbeat,
+a follower of 10,000 nodes needs its whole loop.
+
+| Option | Result |
+|---|---|
+| A longer heartbeat interval and lease in large clusters | Not built. The bounds on failover, key revocation and a new leader's wait all derive from them. |
+| Replies as datagrams, or one heartbeat for each rack | Not built: both change the protocol |
+| The I/O threads | Not built. They take a lock and an epoll registration for each socket, which suits large frames. |
+| Up to three threads share the writes of one iteration, and the loop waits for them (chosen) | No stream ever has two users. An idle follower's loop takes 62 to 68% of a core with 10,000 nodes, of the process's 104 to 114%. |
+
+That was not enough. Each row is one run, and adds to the previous one.
+
+| Build | Registration | Pool creation | Zone failure |
+|---|---|---|---|
+| The benchmark's nodes answer requests for witnesses; ticks no longer scan all nodes for each rack (faedf722) | 7,923 nodes after 24 s, with four elections | | |
+| Parallel writes (e439418a) | 24 s, no election | Unfinished after 100 s | |
+| Peers before nodes, evictable connections (9d2796a1), and a fallback monitor (c5617ec0), not timed alone | 53 s, one election | 43 s | Passed |
+
+- **The leader ran out of connections.** By its counters, while a follower lagged it connected to every node for a witness. Those Control connections could not be evicted, and with the nodes' own they filled its limit of 19,104. It then had none left for the
+  followers' forwarded requests, and evicted up to 7,400 a second. A monitor's connections to nodes are now evictable once they are established. An opening one is not, because a probe takes a failed connection for an exit.
+- **Paxos and the relayed heartbeats shared a priority with 10,000 nodes,** which a poll serves 256 at a time. A saturated leader therefore delays the heartbeats of all monitors, and every node rotates through them, which gives the leader a third instead of a sixth. We inferred that from the code and the monitors' byte counts.
+  Nodes now have a lower priority than monitors and the disk, so the leader delays only its own nodes. Its first version opened the additional epoll set on first use, and a monitor without a free descriptor exited.
+- **The nodes of a failed leader stayed on its successor,** which answers first. They now divide themselves between the remaining monitors.
+- **The benchmark measured its operator.** It read the map through an admin connection, and reported 10.5 s for a detection that the leader's own map showed far earlier. It now uses the nodes' maps.
+
+What remains:
+
+- **Heartbeats.** In the idle loops, `send` still takes 21%, `epoll_wait` 14% and `recv` 9%, and the ticks 4%. The goal of half a core needs fewer heartbeats.
+- **Registration.** A node that lags gets the missing epochs with every heartbeat and watch. In the run of 53 s the monitors sent about 20 GB, about ten times the map for each node, and marked nodes down over 5,000 times.
+- **Witnesses.** When a zone returns with its monitor, the leader still connects to every node if three have not answered within 167 ms, and its handshakes then delay the peering. The return took 13 s with 3,840 nodes at the second row, and was
+  unfinished after 26 s with 10,000 at the third. A cap on the calls in flight is not built.
+
 ## Checkpoints
 
 Iterations of 0.4 to 0.8 s remained on that core, about every 10 s. In the third run above, one got a node marked down after

@@ -11,9 +11,12 @@ One machine with 32 AMD EPYC cores and one disk; [scale.md](../docs/scale.md#gro
 | Data moved by a doubling | Half | 47.5%, one run | | 5b7e61e0 | Met |
 | Bulk load: failed puts, of 300,000 | None | 0, 0, 0 | 1d25e4ec: 0, 0 | 8e9e3bf5 | Met |
 | Nodes that it uses | All within 60 s | 600 after 8, 3 and 3 s | 281, 365 after 45 s | | Met |
-| 4,096 buckets: write p99 of a rack failure, ms | No effect | 14 to 34, one run | 12 to 47 | 1ff8fdad | **Missed** |
-| Idle leader, 3,840 nodes | 50% | 41.3, 43.8, 43.4 | dd961bf7: 59.6, 67.7, 66.1 | 1ff8fdad | Met |
-| Power-on, s | Half of 405c2df | 8.0; earlier 8.9, 7.2, 6.8 | 405c2df: 9.3, 6.6, 10.6 | 1ff8fdad; 52228de3 | **Missed** |
+| 4,096 buckets: write p99 of a rack failure, ms | No effect | 14 to 34, one run; not measured after 1193b414 | 12 to 47 | 1ff8fdad | **Missed** |
+| Idle leader, 3,840 nodes | 50% | 39, 36, 37 | dd961bf7, the busiest monitor: 60, 68, 66 | 750e63bf | Met |
+| The same at 10,000 nodes | Goal: 50% | 79, 89 | They did not come up | 750e63bf | Goal missed |
+| Zone failure at 3,840 nodes: marked down; every pg active after a further, s | Measured | 0.97, 0.96, 0.97; 13.9, 10.1, 11.5 | 52228de3: 2.3; 17, as the operator saw it | 750e63bf | Met |
+| The same at 10,000 nodes | Measured | 1.14, 1.07; 29.4, 35.2 | | 750e63bf | Met |
+| Power-on, s | Half of 405c2df | 7.3, 8.6, 7.2 | 405c2df, alternately: 6.7, 6.2, 5.8 | 862ef16a with e439418a, 1193b414, faedf722 | **Missed** |
 
 ## The joins
 
@@ -43,7 +46,9 @@ The cores were about half idle. The joins wait for the 2 s between batches, and 
 
 - **The latency of a bulk load,** for which nothing is required. Its write p99 was 1,819, 1,704 and 1,835 ms. [Spreading](autoscaling.md#spreading-a-new-pool) costs 1.1 to 1.4 s in the first seconds. The worst seconds, with 2.7 to 4.4 s, come after 30 s and are
   spent on the one disk. A pool that was created with 2,048 pgs, and never split, had 754 ms in the last of its 40 s (one run), so the later splits are probably part of that.
-- **4,096 buckets.** After the [redesign](empty-pgs.md) they add 4% to the nodes' CPU time, but 0.45 ms to each node's first epoch: 10 ms of all shared cores, half of the rise.
-- **Power-on.** After the [redesign](empty-pgs.md#results), the nodes use 119 to 143 s of CPU time, or 4.6 to 5.5 s on their cores. Half of 405c2df's median is 4.65 s. The profile is flat: connections, seals and stages for each pg.
+- **4,096 buckets.** They added 0.45 ms to each node's first epoch: 10 ms of all shared cores, half of the rise. An epoch now [skips the unaffected pools](empty-pgs.md#pools-in-an-epoch), which leaves at most 0.14 ms in
+  `map_benchmark`. The rack failure has not been measured since: two runs reached their limit of 210 s, because the new pgs took 111 and 130 s to become healthy.
+- **Power-on.** After the [redesign](empty-pgs.md#results), the nodes use 120 to 154 s of CPU time, or at least 4.6 s on their cores. Half of 405c2df's median is 3.1 s, and the nodes have joined only after 1.9 to 2.4 s. No cost exceeds a sixth of the profile.
+- **The idle leader at 10,000 nodes.** Each heartbeat is one TCP read and write, ten times a second for each node ([profile](monitor-load.md#10000-nodes)).
 
-**Not built or not measured:** three monitors do not carry 10,000 synthetic nodes, so no zone failure was measured there. The fullest node needs `map balance`.
+**Not built or not measured:** the return of a zone of 10,000 synthetic nodes. The fullest node needs `map balance`.
