@@ -214,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-34](SVC-34.md) | Fixed | After a change of the map, a stalled disk answers no seal |
 | [SVC-35](SVC-35.md) | Open | A failover of hundreds of pgs on slow disks misses P9 |
 | [SVC-36](SVC-36.md) | Open | An election and blocked ports together miss P9 |
+| [SVC-37](SVC-37.md) | Open | A burst of link delay returns an isolated node |
 | [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
 | [TEST-4](TEST-4.md) | Fixed | Three cases had no test |

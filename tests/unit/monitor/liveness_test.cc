@@ -1,3 +1,4 @@
+#include "unit/known_bug.h"
 #include "unit/monitor/monitor_fixture.h"
 
 namespace reckon {
@@ -333,6 +334,19 @@ TEST_F(LivenessTest, LaterHandshakeBacklogDoesNotReturnAnIsolatedNode) {
   EXPECT_FALSE(simulation_.run_until([&] { return is_up(kNode); }, 5s));
   nodes_[1]->report.link_faults = {};
   EXPECT_LT(wait_until([&] { return is_up(kNode); }), 500ms);
+}
+
+// The timeout extension of this delay exceeds the age of the isolation.
+TEST_F(LivenessTest, LaterBurstOfLinkDelayDoesNotReturnAnIsolatedNode) {
+  nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
+  ASSERT_TRUE(simulation_.run_until([&] { return !is_up(kNode); }, 2s));
+  get_node(kNode).report.latencies.link_delay = 200ms;
+  simulation_.run_for(300ms);
+  get_node(kNode).report.latencies = {};
+  const bool has_returned = simulation_.run_until([&] { return is_up(kNode); }, 5s);
+  expect_known_bug("SVC-37", [&] { EXPECT_FALSE(has_returned); });
+  simulation_.run_until([&] { return !is_up(kNode); }, 10s);
+  EXPECT_FALSE(is_up(kNode));
 }
 
 TEST_F(LivenessTest, FirstIsolatedEndOfALinkStaysDownWhenTheOtherEndReports) {
