@@ -71,4 +71,18 @@ Of seven runs of the whole suite, three passed. The other four failed in four di
 two equal timeouts of a stalled download, and the following. Six of the runs were on a saturated machine, and only the idle one showed it.
 
 A test killed a monitor and a node about 0.2 s after its cluster had started. The leader had not recorded the new nodes as witnesses yet, so `pool set` needed all six, and exited with 5 as documented.
-Directly after a start, 2 of 4 attempts failed that way, and none of 12 after 0.5 s or more. The fixture now waits 0.6 s, which lengthens the suite by about half a minute.
+Directly after a start, 2 of 4 attempts failed that way, and none of 12 after 0.5 s or more. The fixture first slept for 0.6 s, which a slower machine could exceed. It now waits for
+`reckon_cluster_witnesses_confirmed`. On a saturated machine, 20 attempts passed with that wait and 20 without any, so that comparison shows nothing.
+
+## A search for further races
+
+Eight runs of the whole suite, at commits from 862ef16a to c0bbc76e and a load average of 45 to 320, all passed. None was on an idle machine. So did 513 repetitions of the tests with random faults, splits or
+real time, and 233 of those with quotas and full disks, 78 of them on tmpfs. Repetition thus found nothing. Changing the timing did:
+
+| Experiment | Result |
+|---|---|
+| Record each wait's share of its timeout | The longest took 57 of 120 s, in `test_reset_of_a_child*[coded]`. It waits for the poll of the slot tables, which a timer starts within 60 s on a machine of any speed. The next, 45 s, also counts shards after a split. |
+| Record the stalls that `test_lasting_faults.py` bounds | At most 2.0 s, of 5 |
+| Stall one node of each local cluster until it is marked slow | Of about 90 tests with a mark, two failed, as the manual predicts: replica sets changed, and status warned. They, and the tests that count shards after overwrites, now use `NO_STALL_MARKS`. In the eight runs, CPU stalls marked a node only in `test_slow_nodes.py`. |
+| Sleep for 0.8 s after each command that changes the cluster | One test ran `node lost` once status named the node as needed, which can precede its being marked down. It now waits for both. |
+| The same with 0 to 2 s, at a load average of about 200 | A client crashed after a failed allocation: [CLIENT-53](bugs/CLIENT-53.md). The delays played no part in that. |

@@ -1,14 +1,15 @@
 # Results: faults, regressions and the upgrade
 
 A tester who wrote none of the product ran these on one machine with 32 cores and a load average of 50 to 150, so no latency was judged.
-`src` last changed before 462a1a05, which differs from 9c283e20 only in `cache_read.cc`. [fault-check-0.5.md](fault-check-0.5.md#everything-at-once) has the method, the
+462a1a05 differs from 9c283e20 only in `cache_read.cc`. [fault-check-0.5.md](fault-check-0.5.md#everything-at-once) has the method, the
 promises that were checked, and the review of changed tests.
 
 | Check | Required | Measured | Commit | Result |
 |---|---|---|---|---|
 | Faults during coding, repair, splits and slow marks | No violation | 14 runs passed, with 365,341 C++, Python and S3 calls, 669,215 operations of `reckon bench` and 731 slow marks. 3 timed out. | 9 at dd961bf7, 3 at c6fcb0ab, 3 at 9c283e20, 2 at 462a1a05 | No wrong answer, loss or leak |
 | The same after the last fix | No violation | Seeds 21 and 23 timed out on the saturated machine, without a violation. With six rounds each, both passed at a load average of about 30. The fault rounds of the upgrade passed. | 462a1a05; 30a01107 has the same `src` | Met; see [the timeouts](#the-timeouts) |
-| Falsified records | Rejected | 108 of 108 | All four | Met |
+| The same after the changes of growth, status and the monitors' load | No violation | 9 runs passed, 7 timed out, and 10 were stopped unfinished; see [the repetition](#the-repetition). Eight of the nine had 154,469 calls, 266,476 operations of `reckon bench` and 316 slow marks. | 750e63bf | No wrong answer. Not repeated after [REC-63](bugs/REC-63.md) and [CLIENT-53](bugs/CLIENT-53.md). |
+| Falsified records | Rejected | 156 of 156 | All five | Met |
 | Upgrade under load from clients of 0.4, and back, and forward | No error | 4 of 4 runs; 64,963 calls and 79,029 operations, none failed | One run at each | Met |
 | Then zones, coding and splits, under faults | No violation | 4 of 4 runs; 103,441 calls. The objects from 0.4 kept their contents, versions, tags and times. | The same | Met |
 | Fixtures of 0.1 to 0.4 | Open whole | `test_format_fixtures.py`, in CI | | Met |
@@ -24,6 +25,27 @@ promises that were checked, and the review of changed tests.
 
 Each run waits 120 s for full health after a round of faults, while two daemons keep stalling. The three had every pg available, and were splitting or changing their replica
 count. The saturated machine is the inferred cause, since two of the seeds passed on a quieter one. The first guess, the pacing of splits by latency, was wrong: it is off below 32 nodes.
+
+## The repetition
+
+A fifth tester repeated the campaign at 750e63bf, at a load average of 150 to 340. That tester's only changes to the product were a metric, the fix of the false alert in [OPS-81](bugs/OPS-81.md), and CLIENT-53.
+
+| Runs | Passed | Timed out | Stopped unfinished |
+|---|---|---|---|
+| Five at a time, with six random rounds, in one scheduler group that other programs used too | Seed 38, whose counts were lost | 30 to 34, 36 and 39 | Six others |
+| Each in a session of its own, which Linux gives an equal share of the CPUs, with three random rounds | 30, 32, 43, 44, 46, 47 and 51 | None | None |
+| The same with six | 31 | None | 33, 34, 36 and 39, after 6 minutes without a timeout |
+
+The timeouts were waits of 120 s for health, a split, a scrub or `node lost`. Lack of CPU time is the inferred cause: only seed 31 was repeated in full. The records of all seven are linearizable, have no wrong content and one hash for each
+epoch, but lack the final reads. No daemon crashed. In seed 39, each `node lost` outlasted its timeout of 10 s. One took effect, and the four after it were refused as unsafe; the reason was not examined.
+
+The tester also read the changes since 862ef16a, and tried them on real processes:
+
+| Change | Result |
+|---|---|
+| Status counts only compared slots | A new leader raised a false critical alert while a primary copied the history. Fixed in 750e63bf; see OPS-81. The fix was checked only in the simulator. |
+| A monitor's priority for its nodes | A monitor exited if its first node took its last descriptor. Fixed in 52c30371. |
+| Joins in batches, and the spreading of a new pool | Six runs on 34 to 40 nodes, half of them with 4+3, grew a pool from 4 to 2,048 pgs. During the spreading, two members were wiped, also in a cold start, or paused with the leader. No violation in 222,566 operations. |
 
 ## Cases that do not pass
 

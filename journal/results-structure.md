@@ -11,7 +11,7 @@ Word counts are those of `wc -w`, with tables and code, at the commit that adds 
 | Member for background work | One function | `is_selected_member` | Three | bcc8e7eb | Met |
 | Tolerated failures | One pure function | `assess_redundancy`. Its callers use the copies and the spare slots separately. | Three | 1fdf354a | Met |
 | Space policy | One | [`store/space_policy.h`](full-disk.md#one-space-policy), pure, with 8 unit tests | Four rules for the reserve | 30f0ab0c | Met |
-| `.ci/run` on 32 cores, warm | Under 25 minutes | 24 minutes as the [sum of one run's steps](ci-duration.md#release-05), before a wait of half a minute was added | 35 minutes | 8823ef63 | Met, with no margin |
+| `.ci/run` on 32 cores, warm | Under 25 minutes | 24 minutes as the [sum of one run's steps](ci-duration.md#release-05), before each cluster waited for its witnesses | 35 minutes | 8823ef63 | Met, with no margin |
 | README | At most 900 words | 875 | 1,853 | | Met |
 | Known issues | A page of their own; S3-4 and MON-6 as limits | [known-issues.md](../docs/known-issues.md) | In the README | | Met |
 | `architecture.md` | At most 2,500 words | 2,459, and [timeouts.md](../docs/timeouts.md) | 4,300 | | Met |
