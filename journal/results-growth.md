@@ -18,6 +18,8 @@ One machine with 32 AMD EPYC cores and one disk; [scale.md](../docs/scale.md#gro
 | The same at 10,000 nodes | Measured | 1.14, 1.07; 29.4, 35.2 | | 750e63bf | Met |
 | Power-on, s | Half of 405c2df | 7.3, 8.6, 7.2 | 405c2df, alternately: 6.7, 6.2, 5.8 | 862ef16a with e439418a, 1193b414, faedf722 | **Missed** |
 
+The runs of growth and of the bulk load precede the faster growth of the [repair window](repair-pacing.md), and were not repeated with it. The whole run has no counterpart of the earlier build on the same machine.
+
 ## The joins
 
 `growth --autoscale --join-only` ran three times with each build, alternately on one idle machine, with the later script. A sync took 0.2 to 0.3 ms before each run, and steal was at most 7% of any 5 s.
