@@ -68,6 +68,26 @@ Meeting both figures needs a lower priority for the repair's packets, or a code 
 **Wrong guess:** that the simulator overstates the queues. On [real processes](../docs/performance.md#repair-on-slow-links) the read p99 rises 4 to 6 times. Why that exceeds the simulated 2.2 is not known;
 the keys are skewed there, and compaction was still freeing the replicas.
 
+### Clients yielded to the repair
+
+`RackRepairLoad` exceeded its bound of twice the p99 for half of the seeds. **Wrong guess:** that its slowest gets met the longest queues. A log of each get showed fetches of 100 to 300 ms inside gets of 400 to 850 ms,
+which came in series from one client. That client took the repair's queues for an overload, shrank its window to one request, and queued its own gets. The repair took the capacity that it left.
+
+A member that is repairing now reports up to 150 ms of a fetch in the reply, as it does a wait for overdue holders, and clients subtract that. A longer delay still shrinks their windows.
+The pacer loses those samples too, but they were one in nine of its reads, beside the holders', and could not shrink its window.
+
+| Variant | Seeds that fail | Read p99 over that before: median (highest) | Last, s |
+|---|---|---|---|
+| Before | 6 of 12 | 1.87 (2.73) | 19 to 22.5 |
+| At least two shard reads in flight, instead of three | 0 of 12 | 1.60 (1.94) | 19.5 to 22.5 |
+| That, and 6 ms of queue | 3 of 12 | 1.57 (2.48) | 21 to 23.5 |
+| That with 12 ms, and 8 pgs at a time | 1 of 10 | 1.53 (3.41) | 20.5 to 23 |
+| At least one shard read | 12 of 12, by the time | 1.46 (1.84) | 24 to 27 |
+| Report up to 100 ms, after the first 40 | 2 of 10 | 1.17 (2.38) | 18.5 to 24 |
+| **Report up to 150 ms;** the prototype, then 896b8247 | 0 of 10, 1 of 8 | 1.33 (1.59), 1.27 (2.35) | 18 to 21 |
+
+The bounds are 2 and 23.4 s. Four gets decide each p99, so a change of the code can still fail the test. The real processes were not measured again.
+
 ## Real processes, beside Ceph
 
 `python3 -m benchmarks.data_path.erasure_comparison SYSTEM --objects 2000`, one run each, on a machine that was also compiling, with a load of 40 to 70 on 32 cores.

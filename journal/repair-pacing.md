@@ -95,8 +95,36 @@ Latencies are those of the whole run.
 | 1 of 4 nodes lost, 20 Gbit/s, 6,000 ops/s; 780 MiB | 77e3505f | 3.3, 11.4, 3.6 | | 3.9, 13.1, 3.9 | 3, 12, 2 | 347, 353, 311 |
 | | c3d152a1 | 3.7, 4.7, 3.6 | | 4.0, 4.7, 3.9 | 3, 6, 4 | 341, 303, 351 |
 
-On slow links the pacer delays clients less, and **the last node finishes 8 to 17% later than before,** at 2.3 to 2.5 times the least time. On fast links a repair this short ends while the window is still growing,
-which takes 5 s. The gain for a long repair is unmeasured.
+On slow links the pacer delays clients less, and **the last node finishes 8 to 17% later than before,** at 2.3 to 2.5 times the least time. On fast links a repair this short ended while the window was still growing.
+
+## The start on fast links
+
+A rebuild beside clients had fallen from 3 times the rate of release 0.4 to 1.37 times. A log of each interval isolated the cause, on a loaded guest: for 5.0 s no sample was late, the window grew from
+2 to 256 units, and the rate followed it from 5 to 200 MiB/s. Half of the 612 MiB was still to be copied then.
+
+A higher gain would overshoot on a slow link, whose feedback is late. Instead, an interval with requests and without a late sample raises the window to **the measured rate times 25 ms**, the delay that a read may have.
+That rate is a lower bound for the path, so such a queue lasts at most 25 ms. At 20 Mbit/s that is less than the initial window. Encoding keeps its slow start.
+
+The log also showed that the rebuilt node ignored its reads and writes. It had started with work, so it had no baseline for them, and a sample without one did not count. Now its whole latency counts.
+Taking the first sample as the baseline was tried first, and is wrong: until that request the window is unlimited, so the sample includes the longest queue.
+
+These are three rebuilds of 1.5 GiB beside 20,000 ops/s for each variant, in rotating order on an idle guest. They preceded the demand for requests in the interval, and the last two rows have that first baseline.
+
+| Variant | MiB/s | Write p99, ms |
+|---|---|---|
+| 405c2df | 54, 61, 62 | 61, 117, 24 |
+| The slow start | 183, 107, 141 | 65, 219, 110 |
+| The rate times 25 ms | 167, 230, 229 | 240, 29, 46 |
+| **That, and requests count** | 311, 265, 171 | 85, 102, 311 |
+| That, with 50 ms | 219, 324, 228 | 154, 64, 112 |
+
+The window now passes 4 MiB after about 1 s, of which half is peering; in the run with 171 MiB/s, steps took 28 ms and it needed 3 s. Where a step and its sync take over 25 ms, the start is as slow as before.
+[The results](results-density.md) have the final runs. The simulator compared 862ef16a with d0312ad0, on three seeds:
+
+| `--fault destroy` | Last, s, before | After | Worst second's write p99, ms, before | After |
+|---|---|---|---|---|
+| 20 Mbit/s, as above | 6.45, 6.50, 5.95 | 5.50, 5.80, 6.15 | 282, 334, 415 | 296, 262, 339 |
+| 400 Mbit/s, one of 15 nodes, 12,000 objects of 64 KiB | 0.70, 0.75, 0.70 | 0.60, 0.60, 0.60 | 16, 27, 18 | 57, 39, 57 |
 
 ## Marking a rack out
 

@@ -112,6 +112,14 @@ At full size and with little steal, two `video` runs of 4bda95b0 had 20 and 24 m
 **Is 33% too high?** With the early return, the moving set [meets its target](../docs/slow-nodes.md#measured-effect). Nodes that are stopped for only 30% of the time
 raised the write p99 by 4%, so the threshold stays.
 
+## The cost of the samples
+
+One get made a node sample every 10 ms for 5 s. On 300 nodes with 11 gets a second each, those wake-ups were [70% of the CPU time above idle](listing-cost.md#waking-a-node). A node now samples that often only if it is
+3% busy or has had a stall within about 70 samples, so a nearly idle one detects stalls a few samples of 107 ms later. That interval was 100 ms, which could miss every stall of a cgroup's CPU quota.
+
+With that change, and before some of the monitors, `HotKeys.MachinesThatSaturate*` failed: the rack's second failure caused congestion for 6 s. No loop stalls in that test, so the change had only reordered its random draws.
+Five other seeds passed, as did six without the change. The cause of that congestion was not traced.
+
 ## Costs
 
 A repaired disk returns after 30 s instead of 2 to 5 s. A disk with only a bandwidth limit still returns and slows the writes again, at doubling
