@@ -54,7 +54,7 @@ Each entry lists the required figures, what was measured, and what stands in the
 | [versions-and-positions](versions-and-positions.md) | Versions have their own type, and write ordering its own stage | A record can be rewritten without changing its version |
 | [shard-protocol](shard-protocol.md) | Shards for each record, with a slot table for each pg | Model-checked, with eight corrections, before it was built |
 | [slot-tables](slot-tables.md) | Slot tables stay outside the map, and the leader announces changes | 32,768 pgs get their tables in 3.4 s |
-| [repair-pacing](repair-pacing.md) | Repair and encoding are paced by latency; a dead rack is marked out | A rack repair takes 2.3 to 3.1 times its least time |
+| [repair-pacing](repair-pacing.md) | Repair and encoding are paced by latency; a dead rack is marked out | A rack repair takes 2.3 to 3.1 times its least time; a rebuild on fast links is 3 times as fast as in 0.4 |
 | [pg-reset](pg-reset.md) | A lost pg reopens above its old versions | Model-checked; it also erases a coded pg's shards |
 
 ## Reads

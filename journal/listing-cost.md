@@ -35,6 +35,36 @@ figures are only indicative. Each version ran twice; the second runs were consec
 With 1,024 pgs the node CPU only fell from 10.2 to 7.0 ms, and from 2.4 to 1.6 with 32 at once (one run each): a lone request then
 costs a node about as much as a get.
 
+## Waking a node
+
+At ccaabbf4 a serial get on 300 nodes cost four times that of 0.4, which suggested that each request had gained a wake-up or a handshake. **That guess was wrong.** By `strace`, a listing takes a node one
+`epoll_wait`, one `recvfrom` and one `sendto`. But any get switched the node's [stall sampler](slow-nodes.md#the-cost-of-the-samples) to 100 wake-ups a second for 5 s, which also covered the listings that followed.
+These are single runs on one idle guest:
+
+| Node CPU, ms, with 4,096 / 32,768 pgs | Get | One listing at a time | 32 at once |
+|---|---|---|---|
+| 405c2df | 0.04 / 0.07 | 33.9 / 83.0 | 24.1 / 75.9 |
+| Before | 0.24 / 0.26 | 22.8 / 32.3 | 4.3 / 13.7 |
+| **Frequent samples only in a busy or stalled loop** | 0.07 / 0.10 | 19.1 / 28.9 | 4.3 / 18.4 |
+| That, without the scan for the file `commit-times`, as a trial | 0.07 / 0.10 | 20.6 / 27.7 | 5.2 / 15.9 |
+
+**What remains is the wake-up.** `benchmarks/echo/fan_out_limit` sends one request to each of many processes, which only receive it and reply. It followed each of the [final runs](results-density.md):
+
+| | 4,096 pgs | 32,768 pgs |
+|---|---|---|
+| The required fifth, ms | 6.5 | 17.1 |
+| `fan_out_limit 210 2` and `255 2`, ms | 6.52, 6.45, 5.79 | 7.45, 7.38, 7.14 |
+| One listing at a time: wake-ups | 219, 221, 218 | 249, 252, 252 |
+| CPU time for each, us | 97, 91, 87 | 108, 95, 102 |
+| 32 at once: wake-ups of a listing | 61, 25, 35 | 122, 110, 118 |
+| CPU time for each, us | 125, 171, 139 | 134, 133, 122 |
+
+- With 4,096 pgs, a node could spend nothing beyond those three system calls, which take 30 us. With 32,768 it could spend 40 us, and spends 70.
+- A profile has no function above 5%. The first are `operator new` and `clock_gettime`, which suggests misses of the caches and the TLB. The guest has no hardware counters to confirm that.
+- Eight times the pgs add 11 us to a node, and 30 nodes to a listing. With 32 at once, fewer requests share a wake-up in the larger pool. The likely cause is the client's window, which releases them singly once their latency passes its target.
+- **Idle nodes have become dearer.** Each takes 3.0 ms a second with 4,096 pgs, and 4.4 ms with both pools, against 2.1 and 2.2 in 0.4, and wakes 51 times instead of 29.
+  With both pools, about a third of a profile is the scan of every pg for `commit-times`, every 100 ms. Skipping it needs a count of the store's commits, which was not built.
+
 ## Not built
 
 | Option | Why |
@@ -43,7 +73,7 @@ costs a node about as much as a get.
 | An index of keys by range | Each put and delete would commit in two pgs, or listings would miss acknowledged writes. |
 | Filters of each node's prefixes, cached by clients | Each new prefix would have to revoke them before its put is acknowledged. |
 
-So a page still wakes most nodes, and that wake-up is now most of its cost. The goal of a twentieth needs one of the first two.
+So a page still wakes most nodes. Filters would not help 300 keys either, which lie on most of 300 nodes. The goal of a twentieth needs one of the first two.
 
 ## Costs
 

@@ -108,7 +108,7 @@ That rate is a lower bound for the path, so such a queue lasts at most 25 ms. At
 The log also showed that the rebuilt node ignored its reads and writes. It had started with work, so it had no baseline for them, and a sample without one did not count. Now its whole latency counts.
 Taking the first sample as the baseline was tried first, and is wrong: until that request the window is unlimited, so the sample includes the longest queue.
 
-These are three rebuilds of 1.5 GiB beside 20,000 ops/s for each variant, in rotating order on an idle guest. They preceded the demand for requests in the interval, and the last two rows have that first baseline.
+These are three rebuilds of 1.5 GiB beside 20,000 ops/s for each variant, in rotating order on an idle guest. These prototypes did not need requests in the interval, and the last two took the first sample as the baseline.
 
 | Variant | MiB/s | Write p99, ms |
 |---|---|---|

@@ -117,8 +117,8 @@ raised the write p99 by 4%, so the threshold stays.
 One get made a node sample every 10 ms for 5 s. On 300 nodes with 11 gets a second each, those wake-ups were [70% of the CPU time above idle](listing-cost.md#waking-a-node). A node now samples that often only if it is
 3% busy or has had a stall within about 70 samples, so a nearly idle one detects stalls a few samples of 107 ms later. That interval was 100 ms, which could miss every stall of a cgroup's CPU quota.
 
-With that change, and before some of the monitors, `HotKeys.MachinesThatSaturate*` failed: the rack's second failure caused congestion for 6 s. No loop stalls in that test, so the change had only reordered its random draws.
-Five other seeds passed, as did six without the change. The cause of that congestion was not traced.
+With that change on 8580bb6a, `HotKeys.MachinesThatSaturate*` failed: the rack's second failure caused congestion for 6 s. No loop stalls in that test, so the change had only reordered its random draws.
+Five other seeds passed, as did six without the change, and the test passed on 3db7c984. The cause of that congestion was not traced.
 
 ## Costs
 
