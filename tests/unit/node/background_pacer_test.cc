@@ -37,8 +37,9 @@ class BackgroundPacerTest : public testing::Test {
       const double window_bytes = pacer_.get_window(now_) * BackgroundPacer::kUnitBytes;
       unrecorded_bytes +=
           std::min<double>(bytes_per_second, window_bytes / (2ms / 1.0s)) * (10ms / 1.0s);
-      for (; unrecorded_bytes >= kStepBytes; unrecorded_bytes -= kStepBytes) {
+      while (unrecorded_bytes >= kStepBytes) {
         pacer_.record_step(kStepBytes, 2ms, now_);
+        unrecorded_bytes -= kStepBytes;
       }
     }
   }
