@@ -23,6 +23,39 @@ bool are_maps_equal(const ClusterMap& left, const ClusterMap& right) {
          });
 }
 
+// Returns the encoded size of a delta with everything that changes within `maps`, which are in
+// epoch order. A reverted change counts, because the sender does not have the receiver's map.
+size_t compute_merged_delta_size(std::span<const MapPointer> maps) {
+  const ClusterMap& last_map = *maps.back();
+  MapDelta delta = make_full_delta(last_map);
+  delta.base.epoch = maps.front()->get_epoch();
+  const auto holds_in_all_maps = [&](const auto& predicate) {
+    return std::ranges::all_of(maps, [&](const MapPointer& map) { return predicate(*map); });
+  };
+  if (holds_in_all_maps([&](const auto& map) { return map.get_settings() == delta.settings; })) {
+    delta.settings.reset();
+  }
+  std::erase_if(delta.nodes, [&](const NodeInfo& node) {
+    return holds_in_all_maps([&](const ClusterMap& map) {
+      return map.find_node(node.id) != nullptr && *map.find_node(node.id) == node;
+    });
+  });
+  std::erase_if(delta.liveness, [&](const auto& entry) {
+    return holds_in_all_maps([&](const ClusterMap& map) {
+      return map.find_node(entry.first) != nullptr && map.get_liveness(entry.first) == entry.second;
+    });
+  });
+  const auto is_retained = [&](const NodeInfo& node) {
+    return last_map.find_node(node.id) != nullptr;
+  };
+  if (!holds_in_all_maps(
+          [&](const auto& map) { return std::ranges::all_of(map.get_nodes(), is_retained); })) {
+    delta.retained_nodes.emplace();
+    for (const NodeInfo& node : last_map.get_nodes()) delta.retained_nodes->insert(node.id);
+  }
+  return encode_map_update({.deltas = {delta}}).encoded.size();
+}
+
 ReplicaSet find_owners(const ClusterMap& map, PoolId pool_id, std::string_view key) {
   const PoolInfo* const pool = map.find_pool(pool_id);
   return pool ? compute_replica_set(map, get_pg(*pool, get_key_hash(key))) : ReplicaSet();
@@ -95,9 +128,16 @@ void MapChecker::check_map_update(const SimulatedNode& node, Epoch request_epoch
                                   const MapUpdate& update) {
   if (!is_full_map(update) || !maps_.contains(request_epoch)) return;
   if (node.get_map()->get_epoch().value >= request_epoch.value + kMinEpochJump) return;
-  RECKON_ASSERT(!have_equal_topology(*maps_[request_epoch], *node.get_map()),
-                "P6: {} at epoch {} sent a full map to a client at epoch {}", node.get_name(),
-                node.get_map()->get_epoch(), request_epoch);
+  if (!have_equal_topology(*maps_[request_epoch], *node.get_map())) return;
+  const Epoch epoch = node.get_map()->get_epoch();
+  std::vector<MapPointer> maps = list_maps_since(request_epoch);
+  std::erase_if(maps, [&](const MapPointer& map) { return map->get_epoch() > epoch; });
+  std::ranges::sort(maps, {}, &ClusterMap::get_epoch);
+  const size_t delta_size = compute_merged_delta_size(maps);
+  RECKON_ASSERT(update.encoded.size() < delta_size,
+                "P6: {} at epoch {} sent a full map of {} bytes to a client at epoch {}, although "
+                "the delta has {} bytes",
+                node.get_name(), epoch, update.encoded.size(), request_epoch, delta_size);
 }
 
 // A read may finish after the epoch in which the node accepted it, as when it waits for the disk.
