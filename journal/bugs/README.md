@@ -222,6 +222,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [TEST-6](TEST-6.md) | Fixed | No test noticed a removed monitor in the majority |
 | [TEST-7](TEST-7.md) | Fixed | Two seeds did not converge |
 | [TEST-9](TEST-9.md) | Fixed | The simulator left a late upload open |
+| [TEST-10](TEST-10.md) | Fixed in 0.5 | The check of P6 refused a full map that was smaller than the delta |
 | [TIME-1](TIME-1.md) | Fixed | A step of the cluster time deleted uploads and receipts |
 | [TIME-2](TIME-2.md) | Fixed | Objects expired early after an outage with slow wall clocks |
 | [TIME-3](TIME-3.md) | Fixed | Uploads were created already expired |

@@ -1,7 +1,10 @@
-// P9 for each state of a client and each kind of request, with TCP's real timeouts.
+// P9 for each state of a client and each kind of request, with TCP's real timeouts, and P6 for an
+// idle client.
 
 #include <gtest/gtest.h>
 
+#include "map/map_update.h"
+#include "simulation/checks/call_observer.h"
 #include "simulation/checks/service_checker.h"
 
 namespace reckon::simulation {
@@ -268,6 +271,59 @@ TEST_F(ClientPathTest, IsolatedClientStartsAtMostTwoConnectionsASecond) {
   };
   count_connections(5s);
   EXPECT_LE(count_connections(20s), 40);
+}
+
+// P6. Every node restarts, and its weight changes and changes back while the client is idle. With
+// `reverts_settings`, a pool setting does so too. Returns whether the client then gets a full map.
+bool receives_full_map_after_reverted_changes(bool reverts_settings) {
+  CheckedCluster cluster(GTEST_FLAG_GET(random_seed), {.node_count = 3});
+  // From epoch 128 on, the base epoch of a delta takes one byte more than that of a full map.
+  for (uint32_t index = 1; index <= 128; ++index) {
+    const SetWeightsRequest request{.weights = {{NodeId{0}, kUnitWeight + index}}};
+    EXPECT_TRUE(cluster.wait_for(cluster.call_admin(request)));
+  }
+  cluster.wait_until(check_convergence);
+  SimulatedClient& client = cluster.add_client();
+  EXPECT_TRUE(cluster.wait_for(cluster.get_history().put_object(client, {"key"})));
+  const MapPointer first_map = client.get_core().get_map();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.crash();
+    node.start();
+  }
+  for (const bool is_reverted : {false, true}) {
+    SetWeightsRequest weights;
+    for (const NodeInfo& node : first_map->get_nodes()) {
+      weights.weights[node.id] = is_reverted ? node.weight : 2 * node.weight;
+    }
+    EXPECT_TRUE(cluster.wait_for(cluster.call_admin(weights)));
+    if (!reverts_settings) continue;
+    const PoolInfo& pool = first_map->get_pools().front();
+    EXPECT_TRUE(cluster.wait_for(cluster.call_admin(
+        UpdatePoolRequest{.pool = pool.id, .is_protected = is_reverted == pool.is_protected})));
+  }
+  cluster.run_for(2s);
+  cluster.wait_until(check_convergence);
+  const MapPointer last_map = cluster.get_latest_map();
+  EXPECT_TRUE(last_map->get_settings() == first_map->get_settings());
+  EXPECT_TRUE(std::ranges::equal(last_map->get_nodes(), first_map->get_nodes()));
+
+  const auto has_full_map = std::make_shared<bool>(false);
+  observe_calls<ReadRequest>(cluster, [has_full_map](const auto& call) {
+    *has_full_map |= is_full_map(call.reply.header.map_update);
+  });
+  EXPECT_EQ(client.get_core().get_map()->get_epoch(), first_map->get_epoch());
+  EXPECT_TRUE(cluster.wait_for(cluster.get_history().stat_object(client, {"key"})));
+  EXPECT_EQ(client.get_core().get_map()->get_epoch(), last_map->get_epoch());
+  return *has_full_map;
+}
+
+// TEST-10. MapChecker compares the sizes.
+TEST(RevertedMapChanges, OfEverythingMakeTheFullMapSmallerThanTheDelta) {
+  EXPECT_TRUE(receives_full_map_after_reverted_changes(/*reverts_settings=*/true));
+}
+
+TEST(RevertedMapChanges, OfOnlyTheNodesAreSentAsADelta) {
+  EXPECT_FALSE(receives_full_map_after_reverted_changes(/*reverts_settings=*/false));
 }
 
 }  // namespace
