@@ -12,10 +12,10 @@ Each entry lists the required figures, what was measured, and what stands in the
 |---|---|---|
 | [Real sizes](results-real-sizes.md) | The SLO at 20,000 ops/s on quiet machines | Node CPU time, sends, small puts, the ratios to Ceph |
 | [The tail](results-tail.md) | Slow nodes, hot objects, 800,000 ops/s on quiet machines | P9 in every seed; 50,000 clients |
-| [Density](results-density.md) | One disk read and under a third of the CPU time at 47 million objects | The ratios to Ceph; three of four listing cases |
+| [Density](results-density.md) | One disk read and under a third of the CPU time at 47 million objects; the rebuild | The ratios to Ceph; three of four listing cases |
 | [Erasure coding](results-erasure-coding.md) | Space; the SLO at 10,000 ops/s | Repair time; latency during repair and encoding |
 | [Zones](results-zones.md) | No failure and a stall under 5 s; local reads | Repair time |
-| [Growth](results-growth.md) | No failure; balance; the idle leader | Write latency, the spread of a bulk load, 4,096 buckets, power-on |
+| [Growth](results-growth.md) | The SLO during growth; balance; the spread of a bulk load; the idle leader | 4,096 buckets, power-on |
 | [The origin](results-origin.md) | 10,000 slow downloads; twice MinIO's gets | CPU time; peak memory |
 | [Structure](results-structure.md), [peers](results-peers.md), [faults and the upgrade](results-proof.md) | See each | |
 
