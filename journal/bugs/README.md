@@ -123,6 +123,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-61](REC-61.md) | Fixed in 0.5 | `monitor recover` reported a loss of shards whose records had been deleted |
 | [REC-62](REC-62.md) | Fixed in 0.5 | A dropped pg never answered its waiting requests, which stopped the collection of uploads |
 | [REC-63](REC-63.md) | Fixed in 0.5 | A later page of request rows hid a gap, so a retried write was applied twice |
+| [REC-64](REC-64.md) | Open | A corrupt shard waits for the periodic check if its notice is lost |
 | [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
 | [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
 | [S3-3](S3-3.md) | Fixed | A full disk or a corrupt object removed the fence |

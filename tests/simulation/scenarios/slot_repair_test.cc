@@ -2,6 +2,7 @@
 
 #include "pg/holders/version_confirmation.h"
 #include "simulation/scenarios/coding_scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -18,6 +19,24 @@ class SlotRepair : public CodingScenario {
     for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
       if (slot != kept_slot) destroy_shard(slot, id);
     }
+  }
+
+  // Returns once a scrub has found the corruption.
+  void put_value_and_corrupt_outer_shard() {
+    put_coded_value("key");
+    const std::string data(
+        cluster
+            .wait_for(outer_holder.get_store()->get_shards().read_shard(
+                pg.get_shard_set(outer_slot), ShardId::from_locator(get_info("key"))))
+            .value()
+            .data.view());
+    for (const auto& [name, contents] : outer_holder.get_disk().take_snapshot()) {
+      if (const size_t offset = contents.find(data); offset != std::string::npos) {
+        outer_holder.corrupt_disk(name, offset);
+      }
+    }
+    outer_holder.get_store()->start_scrub();
+    wait_until([&] { return get_shards(outer_holder, outer_slot).corrupt_count == 1; });
   }
 
   ClusterStatus get_status() {
@@ -283,22 +302,23 @@ TEST_F(SlotRepair, HealthIsOkSoonAfterARestartAndStaysSoUnderANewLeader) {
 }
 
 TEST_F(SlotRepair, ShardThatAScrubFindsCorruptIsWrittenAgain) {
-  put_coded_value("key");
-  const std::string data(
-      cluster
-          .wait_for(outer_holder.get_store()->get_shards().read_shard(
-              pg.get_shard_set(outer_slot), ShardId::from_locator(get_info("key"))))
-          .value()
-          .data.view());
-  for (const auto& [name, contents] : outer_holder.get_disk().take_snapshot()) {
-    if (const size_t offset = contents.find(data); offset != std::string::npos) {
-      outer_holder.corrupt_disk(name, offset);
-    }
-  }
-  outer_holder.get_store()->start_scrub();
-  wait_until([&] { return get_shards(outer_holder, outer_slot).corrupt_count == 1; });
+  put_value_and_corrupt_outer_shard();
   wait_until([&] { return get_shards(outer_holder, outer_slot).corrupt_count == 0; });
   wait_until([&] { return count_events("pg_shard_repaired") == 1; });
+}
+
+TEST_F(SlotRepair, CorruptShardIsWrittenAgainSoonAfterItsNoticeIsLost) {
+  cluster.get_network().set_frame_filter([](const SentFrame& sent) {
+    return decode_message<ShardDamageNotice>(sent) ? FrameAction::Drop : FrameAction::Deliver;
+  });
+  put_value_and_corrupt_outer_shard();
+  wait_until([&] { return count_events("pg_shard_damage_reported") == 1; });
+  cluster.run_for(100ms);
+  cluster.get_network().set_frame_filter(nullptr);
+  cluster.run_for(kCheckInterval / 4);
+  expect_known_bug("REC-64", [&] { EXPECT_EQ(count_events("pg_shard_repaired"), 1); });
+  cluster.run_for(kCheckInterval);
+  EXPECT_EQ(get_shards(outer_holder, outer_slot).corrupt_count, 0);
 }
 
 TEST_F(SlotRepair, IrreparableRecordDoesNotBlockARelease) {
