@@ -63,7 +63,8 @@ headers have changed, clang-tidy still ends last: about 25 minutes after the sta
 
 With warm caches at 8823ef63, the steps before the cluster tests took 936 s, although a second cluster suite ran beside them for 440 s. The cluster tests took 476 s, and their sanitized runs 39 s.
 That is 24 minutes. One test failed, so the last step was started by hand. AddressSanitizer's step is the longest, at 575 s, and one shard of its scenarios takes 320 s.
-With a cold cache, clang-tidy needs about 14 minutes of CPU time for `fixed_bytes_test.cc` alone.
+With a cold cache, clang-tidy needs about 14 minutes of CPU time for `fixed_bytes_test.cc` alone. With a fifth of its results cached, `make lint` took 34 minutes with 24 jobs on a busy machine.
+A whole cold run on an idle machine is still unmeasured.
 
 ## Races in the cluster tests
 
