@@ -87,3 +87,6 @@ real time, and 233 of those with quotas and full disks, 78 of them on tmpfs. Rep
 | Stall one node of each local cluster until it is marked slow | Of about 90 tests with a mark, two failed, as the manual predicts: replica sets changed, and status warned. They, and the tests that count shards after overwrites, now use `NO_STALL_MARKS`. In the eight runs, CPU stalls marked a node only in `test_slow_nodes.py`. |
 | Sleep for 0.8 s after each command that changes the cluster | One test ran `node lost` once status named the node as needed, which can precede its being marked down. It now waits for both. |
 | The same with 0 to 2 s, at a load average of about 200 | A client crashed after a failed allocation: [CLIENT-53](bugs/CLIENT-53.md). The delays played no part in that. |
+
+The first run on an idle machine then failed in `test_disk_use_follows_the_live_data_after_ten_overwrites`, with 1.506 times the data in a node's files. It killed the nodes as soon as their metric was
+below 1.5, and measured during the next compaction step. For its 41 MiB, [the bound](../docs/formats.md#space) is 1.66. It now waits until the metric and the files of all three nodes are within 1.5.
