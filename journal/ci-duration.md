@@ -89,4 +89,5 @@ real time, and 233 of those with quotas and full disks, 78 of them on tmpfs. Rep
 | The same with 0 to 2 s, at a load average of about 200 | A client crashed after a failed allocation: [CLIENT-53](bugs/CLIENT-53.md). The delays played no part in that. |
 
 The first run on an idle machine then failed in `test_disk_use_follows_the_live_data_after_ten_overwrites`, with 1.506 times the data in a node's files. It killed the nodes as soon as their metric was
-below 1.5, and measured during the next compaction step. For its 41 MiB, [the bound](../docs/formats.md#space) is 1.66. It now waits until the metric and the files of all three nodes are within 1.5.
+below 1.5, and measured during the next compaction step. For its 41 MiB, [the bound](../docs/formats.md#space) is 1.66. It now also waits until that node's files have not changed for 2 s, and keeps its assertion.
+Waiting for a metric of 1.25 instead did not end within 55 s in 2 of 24 runs.

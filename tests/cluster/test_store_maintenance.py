@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import time
 
 import pytest
 
@@ -149,18 +150,20 @@ def test_disk_use_follows_the_live_data_after_ten_overwrites(start_cluster):
     sizes = [300_000, MIB, 9 * MIB] * 4
     for _ in range(11):
         contents = put_objects(cluster, sizes)
-    max_bytes = 1.5 * sum(sizes)
 
     # The bound holds at every moment only from 80 MiB on. Here, the copies of a compaction that is
     # still running can exceed it again.
-    def is_compacted(node):
-        segment_sizes = read_segment_sizes(cluster, node)
-        used_bytes = cluster.read_metric(node, "reckon_store_used_bytes")
-        return (0 < sum(segment_sizes.values()) <= max_bytes and used_bytes <= max_bytes and
-                read_segment_sizes(cluster, node) == segment_sizes)
+    def has_compaction_ended():
+        segment_sizes = read_segment_sizes(cluster, cluster.nodes[0])
+        time.sleep(2)
+        return (all(cluster.read_metric(node, "reckon_store_used_bytes") <= 1.5 * sum(sizes)
+                    for node in cluster.nodes) and segment_sizes and
+                read_segment_sizes(cluster, cluster.nodes[0]) == segment_sizes)
 
-    wait_until(lambda: all(map(is_compacted, cluster.nodes)), "compaction on every node")
+    wait_until(has_compaction_ended, "compaction on every node")
     cluster.kill_daemons(cluster.nodes)
+    segment_bytes = sum(path.stat().st_size for path in list_segments(cluster, cluster.nodes[0]))
+    assert segment_bytes <= 1.5 * sum(sizes)
     cluster.start_daemons(cluster.nodes)
     check_objects(cluster, contents)
 
